@@ -12,6 +12,7 @@
 #include "loadtest/runner/run_command.h"
 #include "loadtest/scenario_node/scenario_node_command.h"
 #include "loadtest/terminals/terminals_command.h"
+#include "runtime/controller_command.h"
 #include "runtime/node_command.h"
 
 namespace hst {
@@ -23,6 +24,7 @@ std::vector<Command> make_commands() {
   commands.push_back(make_connect_command());
   commands.push_back(make_init_command());
   commands.push_back(make_token_command());
+  commands.push_back(make_controller_command());
   commands.push_back(make_node_command("node", venue::make_venue_application));
   commands.push_back(scenario_node::make_scenario_node_command());
   commands.push_back(make_ctl_command());

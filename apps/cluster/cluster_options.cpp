@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "cluster/controller_store.h"
+#include "hst/cluster_credentials.h"
 #include "support/errors.h"
 #include "support/units.h"
 
@@ -66,6 +68,7 @@ void check_earlier_nodes(const ClusterConfig& cluster) {
   bool has_earlier_nodes = false;
   for (const std::filesystem::path& path : std::filesystem::directory_iterator(directory)) {
     if (path.extension() != ".status-secret") continue;
+    if (std::ranges::count(cluster.controllers, path.stem().string(), &ClusterNode::name) > 0) continue;
     if (std::ranges::count(cluster.nodes, path.stem().string(), &ClusterNode::name) > 0) return;
     has_earlier_nodes = true;
   }
@@ -74,6 +77,33 @@ void check_earlier_nodes(const ClusterConfig& cluster) {
       "{} lists none of the nodes in {}, so its nodes would start with empty logs and accounts; list the "
       "earlier nodes until they are drained, or delete that directory to create a new cluster",
       cluster.path.string(), directory.string());
+}
+
+// Added nodes usually get the next higher ports, so the controller takes a lower one.
+std::uint16_t choose_controller_port(const ClusterConfig& cluster, PortReservation& ports) {
+  constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
+  const SocketAddress& first_address = cluster.nodes.front().control_address;
+  if (first_address.ip == parse_address("127.0.0.1:0").ip) return ports.reserve_address().port;
+  std::set<std::uint16_t> used_ports;
+  for (const ClusterNode& node : cluster.nodes) {
+    for (const SocketAddress& address :
+         {node.control_address, node.listen_address, node.public_address, node.peer_address}) {
+      if (address.port != 0) used_ports.insert(address.port);
+    }
+  }
+  if (used_ports.empty()) throw_invalid_input("no address in {} resolves", cluster.path.string());
+  return *used_ports.begin() > kFirstUnprivilegedPort ? *used_ports.begin() - 1 : *used_ports.rbegin() + 1;
+}
+
+ClusterConfig add_missing_controller(ClusterConfig cluster, PortReservation& ports) {
+  if (!cluster.controllers.empty()) return cluster;
+  const std::uint16_t port = choose_controller_port(cluster, ports);
+  ClusterNode controller = make_cluster_controller(0, {});
+  for (const AddressKind kind : {AddressKind::kControl, AddressKind::kListen}) {
+    const std::string address = cluster.nodes.front().format_address(kind);
+    controller.set_named_address(kind, {fmt::format("{}:{}", address.substr(0, address.rfind(':')), port)});
+  }
+  return add_cluster_controller(cluster.path, controller);
 }
 
 }  // namespace
@@ -92,13 +122,14 @@ std::vector<CommandOption> ClusterOptions::bind_options(const std::vector<Comman
   return options;
 }
 
-ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_node) const {
+ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_node,
+                                                     PortReservation& ports) const {
   check_options(*this);
   if (std::filesystem::exists(get_cluster_path())) {
     ClusterConfig cluster = load_cluster_file(get_cluster_path());
     check_agreement(*this, cluster);
     check_earlier_nodes(cluster);
-    return cluster;
+    return add_missing_controller(std::move(cluster), ports);
   }
   std::vector<ClusterNode> nodes;
   for (const auto& [role, count] : {std::pair{NodeRole::kAdmission, admission_count.value_or(1)},
@@ -112,7 +143,13 @@ ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_nod
       fmt::format("{}\nliveness_timeout = \"{}\"\n", program_line,
                   format_duration(liveness_timeout.value_or(EndpointConfig{}.liveness_timeout)));
   if (replica_count) settings += fmt::format("replica_count = {}\n", *replica_count);
-  return write_cluster_file(get_cluster_path(), nodes, settings);
+  return add_missing_controller(write_cluster_file(get_cluster_path(), nodes, settings), ports);
+}
+
+void initialize_cluster(const ClusterConfig& cluster, Duration certificate_validity) {
+  const bool is_new_cluster = !has_credentials(cluster);
+  create_missing_credentials(cluster, certificate_validity);
+  if (is_new_cluster) create_controller_store(cluster);
 }
 
 ClusterNode make_node_with_metrics(NodeRole role, std::size_t index, const SocketAddress& address) {

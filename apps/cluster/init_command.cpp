@@ -48,7 +48,7 @@ int run_init(const InitOptions& options) {
 
   PortReservation ports;
   std::size_t node_count = 0;
-  const ClusterConfig cluster = options.cluster.load_or_create_cluster([&](NodeRole role, std::size_t index) {
+  const auto make_node = [&](NodeRole role, std::size_t index) {
     if (hosts.empty()) return make_node_with_metrics(role, index, ports.reserve_address());
     const std::string address =
         get_node_address(hosts, options.base_port.value_or(kDefaultBasePort), node_count++);
@@ -59,8 +59,9 @@ int run_init(const InitOptions& options) {
          {AddressKind::kControl, AddressKind::kListen, AddressKind::kPublic, AddressKind::kPeer})
       node.set_named_address(kind, {address, addresses});
     return node;
-  });
-  create_missing_credentials(cluster, options.certificate_validity);
+  };
+  const ClusterConfig cluster = options.cluster.load_or_create_cluster(make_node, ports);
+  initialize_cluster(cluster, options.certificate_validity);
   if (options.should_rotate_certificates) rotate_certificates(cluster, options.certificate_validity);
   if (options.should_rotate_token_key) rotate_token_keys(cluster);
   fmt::print("cluster file: {} ({} nodes)\ncredentials:  {}\n", cluster.path.string(), cluster.nodes.size(),
@@ -77,7 +78,9 @@ Command make_init_command() {
       .summary = "Create a cluster file and credentials, or rotate credentials",
       .details =
           "Existing files are kept: after adding a node to cluster.toml, run it again to issue the node's\n"
-          "credentials. After a rotation, copy the credentials to the hosts and send each node SIGHUP.\n\n"
+          "credentials, and then \"hst ctl publish\". A cluster file without a controller gains "
+          "controller-0.\n"
+          "After a rotation, copy the credentials to the hosts and send each node SIGHUP.\n\n"
           "Example:\n  hst init --directory venue --hosts '192.0.2.[1-4]' --admissions 2 --gateways 14",
       .options = options->cluster.bind_options(
           {{"--hosts", &options->hosts, "Host names or addresses, as a list or range (default: loopback)"},

@@ -99,21 +99,22 @@ ClusterConfig prepare_cluster(const UpOptions& options, PortReservation& ports) 
   if (options.loss < 0 || options.loss >= 1) {
     throw_invalid_input("--loss must be a fraction from 0 to below 1, such as 0.3; found {}", options.loss);
   }
-  ClusterConfig cluster = options.cluster.load_or_create_cluster([&](NodeRole role, std::size_t index) {
+  const auto make_node = [&](NodeRole role, std::size_t index) {
     ClusterNode node = make_node_with_metrics(role, index, ports.reserve_address());
     if (options.needs_proxy()) {
       node.public_address = ports.reserve_address();
       node.peer_address = ports.reserve_address();
     }
     return node;
-  });
+  };
+  ClusterConfig cluster = options.cluster.load_or_create_cluster(make_node, ports);
   if (options.needs_proxy() && !has_proxy_addresses(cluster)) {
     throw_invalid_input(
         "--loss and --rtt need a public_address and a peer_address for the proxy in each node of {}; "
         "add them or use another --directory",
         cluster.path.string());
   }
-  create_missing_credentials(cluster);
+  initialize_cluster(cluster, kDefaultCertificateValidity);
   return cluster;
 }
 
@@ -123,15 +124,32 @@ bool are_log_groups_complete(EventLoop& loop, ClusterController& controller) {
   controller.send_request(controller.get_node_names(), StatusRequest{},
                           [&](const OperationResult& result) { statuses = result; });
   while (!statuses) loop.run_once(kNever);
-  return std::ranges::all_of(statuses->replies, [](const auto& reply) {
-    return has_complete_log_group(std::get<NodeStatus>(reply.second));
-  });
+  return statuses->failures.empty() && std::ranges::all_of(statuses->replies, [](const auto& reply) {
+           return has_complete_log_group(std::get<NodeStatus>(reply.second));
+         });
 }
 
-void wait_for_log_groups(EventLoop& loop, const ClusterConfig& cluster, const bool& is_stopping) {
+// On one machine there is one cluster file, so a node that it omits is meant to be removed.
+void publish_nodes(EventLoop& loop, ClusterController& controller, const ClusterConfig& cluster) {
+  std::optional<std::string> error;
+  controller.publish_nodes(cluster.nodes, controller.get_node_names(),
+                           [&](const DirectoryResult& result) { error = result.error; });
+  while (!error) loop.run_once(kNever);
+  if (!error->empty()) throw Error(ErrorKind::kSystem, "cannot publish the nodes: " + *error);
+  controller.read_directory();
+}
+
+void wait_for_cluster(EventLoop& loop, const ClusterConfig& cluster, ClusterProcesses& processes,
+                      const bool& is_stopping) {
   ClusterController controller{loop, cluster};
+  for (std::string problem; !(problem = controller.read_directory()).empty(); processes.poll_readiness()) {
+    if (is_stopping) return;
+    log_warning("waiting for the controller", {{"reason", problem}});
+  }
+  publish_nodes(loop, controller, cluster);
   const TimePoint deadline = read_clock() + kLogGroupsTimeout;
   while (!is_stopping && !are_log_groups_complete(loop, controller)) {
+    processes.poll_readiness();
     if (read_clock() >= deadline) {
       log_warning("a log group is incomplete; see hst ctl status");
       break;
@@ -155,6 +173,8 @@ int run_up(const UpOptions& options) {
     processes.start_process("proxy", {get_program_path(), "proxy", "--loss", fmt::format("{}", options.loss),
                                       "--rtt", format_duration(options.rtt)});
   }
+  for (const ClusterNode& controller : cluster.controllers)
+    processes.start_process(controller.name, {get_program_path(), "controller", "--name", controller.name});
   for (const ClusterNode& node : cluster.nodes) {
     if (cluster.settings.program.empty()) {
       processes.start_process(node.name, {get_program_path(), "node", "--name", node.name});
@@ -167,7 +187,7 @@ int run_up(const UpOptions& options) {
     loop.run_once(read_clock() + kReadinessPollInterval);
     if (is_stopping) return kExitSuccess;
   }
-  wait_for_log_groups(loop, cluster, is_stopping);
+  wait_for_cluster(loop, cluster, processes, is_stopping);
   fmt::print("ready\n");
   std::fflush(stdout);
   while (!is_stopping) {

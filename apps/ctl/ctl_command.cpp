@@ -97,8 +97,17 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
                    {"--timeout", &options->policy.timeout, "How long to wait for the seals"}},
        .run = bind_method(&CtlSession::recover_logs)},
       {.name = "publish",
-       .summary = "Write the cluster file's node list to etcd",
+       .summary = "Make the cluster file's nodes the members of the cluster",
+       .details = "A node that the file omits is removed. It must be drained, or be named in --lost.",
+       .options = {{"--lost", &options->node_ranges, "Nodes to remove although they are not drained"}},
        .run = bind_method(&CtlSession::publish_members)},
+      {.name = "rebuild",
+       .summary = "Let a controller that waits for absent nodes do without them",
+       .details =
+           "A controller that starts compares its store with the nodes' copies. Changes that only the\n"
+           "lost nodes have are missing until one of them returns.",
+       .options = {{"--lost", &options->node_ranges, "Nodes that will not answer", Presence::kRequired}},
+       .run = bind_method(&CtlSession::rebuild_store)},
   };
 }
 

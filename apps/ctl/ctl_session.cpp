@@ -1,5 +1,7 @@
 #include "apps/ctl/ctl_session.h"
 
+#include <fmt/format.h>
+
 #include <algorithm>
 #include <set>
 
@@ -9,6 +11,7 @@
 #include "support/command.h"
 #include "support/errors.h"
 #include "support/files.h"
+#include "support/logging.h"
 #include "support/node_range.h"
 
 namespace hst {
@@ -17,25 +20,6 @@ namespace {
 constexpr Duration kProgressLineInterval = std::chrono::milliseconds{500};
 constexpr std::uint64_t kLevelingAccountsPerGateway = 100;
 constexpr const char* kNoReplyProblem = "no node replied; check that the cluster is running";
-
-// Removes from `nodes` the former members that `directory` still refers to. Returns the change that deletes
-// their drain marks and overrides.
-DirectoryChange extract_removed_nodes(const Directory& directory, std::vector<std::string>& nodes) {
-  DirectoryChange change;
-  for (const std::string& name : nodes) {
-    if (directory.find_node(name) != nullptr) continue;
-    for (const std::string& mark : {name, make_keep_logs_mark(name)}) {
-      if (directory.has_drain_mark(mark)) change.drain_marks[mark] = false;
-    }
-    for (const auto& [account, gateway] : directory.get_state().overrides) {
-      if (gateway != name) continue;
-      change.drain_marks[name] = false;
-      change.overrides[account] = "";
-    }
-  }
-  std::erase_if(nodes, [&](const std::string& name) { return change.drain_marks.contains(name); });
-  return change;
-}
 
 // A node that was drained with --keep-logs will return, but until then it replaces no other in a log group.
 enum class ReturningNodes : std::uint8_t { kIncluded, kExcluded };
@@ -126,7 +110,7 @@ CtlSession::CtlSession(CtlOptions options)
     : options_(std::move(options)),
       format_(options_.is_json ? OutputFormat::kJson : OutputFormat::kText),
       cluster_(load_cluster_file(options_.cluster_path)),
-      controller_(loop_, cluster_, options_.reply_timeout) {
+      controller_(loop_, cluster_, options_.reply_timeout, options_.account) {
   options_.policy.targets = expand_node_ranges(options_.policy.targets);
   check_move_policy(options_.policy);
   if (options_.load_tolerance < 0) throw_invalid_input("--tolerance must not be negative");
@@ -134,27 +118,25 @@ CtlSession::CtlSession(CtlOptions options)
 }
 
 int CtlSession::show_status() {
+  try_read_directory();
   const OperationResult result = query_nodes(controller_.get_node_names(), StatusRequest{});
   print_status(format_, controller_.get_directory(), result);
   return finish_command(result.replies.empty() ? kNoReplyProblem : "");
 }
 
 int CtlSession::locate_account() {
-  controller_.require_stored_directory();
-  controller_.request_directory_reports(/*lists_directory=*/true);
+  require_directory();
   const OperationResult result = query_nodes(controller_.get_node_names(), LocateRequest{get_account()});
   print_location(format_, controller_.get_directory(), get_account(), result);
   return finish_command(result.replies.empty() ? kNoReplyProblem : "");
 }
 
 int CtlSession::drain_nodes() {
+  require_directory();
   const NodeNames nodes = expand_node_ranges(options_.node_ranges);
   const std::size_t replica_count = cluster_.settings.is_log_enabled ? cluster_.settings.replica_count : 1;
   const bool needs_quorum = !options_.keeps_logs && replica_count > 1;
   if (replica_count > 1) {
-    // This machine's file can lack the marks of another operator.
-    controller_.request_directory_reports(/*lists_directory=*/true);
-    controller_.merge_directory_reports();
     const std::string problem = needs_quorum
                                     ? find_quorum_problem(controller_.get_directory(), nodes, replica_count)
                                     : find_replacement_problem(controller_.get_directory(), nodes);
@@ -165,9 +147,8 @@ int CtlSession::drain_nodes() {
     controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs,
                             /*waits_for_resumes=*/!options_.drain_timeout);
   });
-  if (needs_quorum && result.failures.empty() && !controller_.has_unsaved_change()) {
-    // A concurrent drain can have passed the same check.
-    controller_.reload_drain_marks();
+  if (needs_quorum && result.failures.empty() && result.directory_error.empty()) {
+    // A concurrent drain can have passed the same check. The later of the two commits sees both.
     const std::string problem = find_quorum_problem(controller_.get_directory(), nodes, replica_count);
     if (!problem.empty())
       result.failures[nodes.front()] = "undrain this command's nodes, because after another drain " + problem;
@@ -176,10 +157,10 @@ int CtlSession::drain_nodes() {
 }
 
 int CtlSession::undrain_nodes() {
+  require_directory();
   NodeNames nodes = expand_node_ranges(options_.node_ranges);
-  const DirectoryChange cleanup = extract_removed_nodes(controller_.get_directory(), nodes);
-  controller_.check_nodes(nodes);
-  if (cleanup != DirectoryChange{}) controller_.update_directory(cleanup);
+  // Their removal has deleted their marks and overrides.
+  std::erase_if(nodes, [this](const std::string& name) { return controller_.is_removed_node(name); });
   return finish_moves(run_operation([&](const Callback& callback) {
                         controller_.undrain_nodes(nodes, options_.policy, callback);
                       }),
@@ -189,6 +170,7 @@ int CtlSession::undrain_nodes() {
 int CtlSession::move_account() {
   const std::string& account = get_account();
   const std::string& gateway = options_.node;
+  require_directory();
   controller_.check_nodes({gateway}, NodeRole::kGateway);
   const NodeState state = get_node_status(query_nodes({gateway}, StatusRequest{}), gateway).state;
   if (state != NodeState::kServing) {
@@ -208,6 +190,7 @@ int CtlSession::move_account() {
 }
 
 int CtlSession::rebalance_connections() {
+  require_directory();
   const OperationResult statuses =
       query_nodes(controller_.get_node_names(),
                   StatusRequest{.account_limit = options_.is_by_load ? kLevelingAccountsPerGateway : 0});
@@ -230,7 +213,7 @@ int CtlSession::rebalance_connections() {
   if (!plan.empty() && !options_.is_dry_run) {
     DirectoryChange change;
     for (const AccountMove& move : plan) change.overrides[escape_account(move.load.account)] = move.target;
-    controller_.update_directory(change);
+    update_directory(change);
   }
   OperationResult result =
       run_operation([&](const Callback& callback) { controller_.rebalance_connections(request, callback); });
@@ -241,27 +224,16 @@ int CtlSession::rebalance_connections() {
 int CtlSession::clear_overrides() {
   if (options_.should_clear_all != options_.account.empty())
     throw_invalid_input("give either ACCOUNT or --all");
-  DirectoryChange change;
-  if (options_.should_clear_all) {
-    controller_.require_stored_directory();
-    // This machine's file can have an override that no node has.
-    std::set<std::string> accounts = controller_.list_overridden_accounts();
-    controller_.request_directory_reports(/*lists_directory=*/true);
-    controller_.merge_directory_reports();
-    accounts.merge(controller_.list_overridden_accounts());
-    for (const std::string& account : accounts) change.overrides[account] = "";
-  } else {
-    change.overrides[escape_account(get_account())] = "";
-  }
-  controller_.update_directory(change);
-  if (controller_.has_unsaved_change()) return finish_command();
-  controller_.request_directory_reports(/*lists_directory=*/true);
-  controller_.merge_directory_reports();
-  print_count(format_, "remaining_override_count", controller_.get_directory().get_state().overrides.size());
+  const DirectoryResult result =
+      options_.should_clear_all
+          ? run_command([this](const DirectoryCallback& callback) { controller_.clear_overrides(callback); })
+          : update_directory({.overrides = {{escape_account(get_account()), ""}}});
+  print_count(format_, "remaining_override_count", result.override_count);
   return finish_command();
 }
 
 int CtlSession::disconnect_account() {
+  try_read_directory();
   std::uint64_t connection_count = 0;
   std::string problem;
   // The second round finds a connection that was between two nodes during the first.
@@ -288,35 +260,48 @@ int CtlSession::set_revocation(bool is_revoked) {
   if (is_revoked && is_certificate &&
       std::ranges::count(own_identity.list_chain_fingerprints(), identity.key_fingerprint) > 0)
     throw_invalid_input("this command uses that certificate; replace operator.pem first");
-  const DirectoryChange change = controller_.update_directory({.revocations = {{entry, is_revoked}}});
-  // Unlike other changes, it has failed unless every node confirms it.
-  const OperationResult result = query_nodes(controller_.get_node_names(), UpdateDirectoryRequest{change});
-  if (is_revoked && is_certificate) {
-    for (const std::string& name : controller_.mark_certificate_users(identity))
-      fmt::print(stderr, "{} has that certificate, and keeps a drain mark until \"undrain\"\n", name);
+  require_directory();
+  const DirectoryResult result = update_directory({.revocations = {{entry, is_revoked}}});
+  if (is_revoked && is_certificate) mark_certificate_users(identity, result);
+  print_count(format_, "revocation_count", result.revocation_count);
+  if (result.unconfirmed_nodes.empty()) return finish_command();
+  return finish_command(fmt::format(
+      "{} did not confirm the change. It is recorded, and applies to a node from its next contact with the "
+      "controller, which precedes every start; stop a node that stays cut off",
+      fmt::join(result.unconfirmed_nodes, ", ")));
+}
+
+// Other nodes would keep choosing them as targets. An absent node counts if `identity` has its name.
+void CtlSession::mark_certificate_users(const PeerIdentity& identity, const DirectoryResult& result) {
+  DirectoryChange change;
+  for (const std::string& name : result.revoked_nodes) change.drain_marks[name] = true;
+  for (const std::string& name : result.unconfirmed_nodes) {
+    if (identity.role == PeerRole::kServer && identity.has_name(name)) change.drain_marks[name] = true;
   }
-  print_count(format_, "revocation_count", controller_.get_directory().get_state().revocations.size());
-  if (!result.failures.empty()) {
-    return finish_command(fmt::format("{} did not confirm the change, so repeat the command later: {}",
-                                      result.failures.begin()->first, result.failures.begin()->second));
-  }
-  const NodeNames outdated_nodes = controller_.list_outdated_nodes();
-  if (is_revoked && is_certificate && !outdated_nodes.empty() &&
-      is_authority_certificate(read_file(options_.certificate_path))) {
-    return finish_command(fmt::format(
-        "--certificate is an authority, and {} accepts the certificates that it has issued until its upgrade",
-        outdated_nodes.front()));
-  }
-  return finish_command();
+  if (change.drain_marks.empty()) return;
+  update_directory(change);
+  for (const auto& [name, is_marked] : change.drain_marks)
+    fmt::print(stderr, "{} has that certificate, and keeps a drain mark until \"undrain\"\n", name);
 }
 
 int CtlSession::publish_members() {
-  hst::publish_members(cluster_);
+  run_command([this](const DirectoryCallback& callback) {
+    controller_.publish_nodes(cluster_.nodes, expand_node_ranges(options_.node_ranges), callback);
+  });
   print_count(format_, "member_count", cluster_.nodes.size());
   return finish_command();
 }
 
+int CtlSession::rebuild_store() {
+  const DirectoryResult result = run_command([this](const DirectoryCallback& callback) {
+    controller_.rebuild_store(expand_node_ranges(options_.node_ranges), callback);
+  });
+  print_count(format_, "revocation_count", result.revocation_count);
+  return finish_command();
+}
+
 int CtlSession::call_application() {
+  try_read_directory();
   const OperationResult result =
       query_nodes(expand_node_range(options_.node), ApplicationRequest{options_.request_text});
   print_application_replies(format_, result);
@@ -324,6 +309,7 @@ int CtlSession::call_application() {
 }
 
 int CtlSession::recover_logs() {
+  try_read_directory();
   // A node that is cut off regards running members as lost, and would seal its own copy without them.
   RecoverRequest request{options_.node};
   std::set<Incarnation> orphaned_logs;
@@ -376,13 +362,34 @@ int CtlSession::recover_logs() {
   return finish_command("the logs were not sealed within the timeout");
 }
 
+void CtlSession::require_directory() {
+  if (const std::string problem = controller_.read_directory(); !problem.empty())
+    throw Error(ErrorKind::kSystem, problem);
+}
+
+void CtlSession::try_read_directory() {
+  if (const std::string problem = controller_.read_directory(); !problem.empty())
+    log_warning("using the cluster file's nodes, without checking for revoked ones", {{"reason", problem}});
+}
+
+DirectoryResult CtlSession::run_command(const std::function<void(const DirectoryCallback&)>& start_command) {
+  std::optional<DirectoryResult> final_result;
+  start_command([&](const DirectoryResult& result) { final_result = result; });
+  while (!final_result) loop_.run_once(kNever);
+  if (final_result->error.empty()) return *std::move(final_result);
+  controller_.close_connections();
+  throw Error(ErrorKind::kSystem, final_result->error);
+}
+
+DirectoryResult CtlSession::update_directory(const DirectoryChange& change) {
+  return run_command(
+      [&](const DirectoryCallback& callback) { controller_.update_directory(change, callback); });
+}
+
 OperationResult CtlSession::run_operation(const std::function<void(const Callback&)>& start_operation) {
   std::optional<OperationResult> final_result;
-  controller_.request_directory_reports(/*lists_directory=*/false);
   start_operation([&](const OperationResult& result) { final_result = result; });
   while (!final_result) loop_.run_once(kNever);
-  controller_.merge_directory_reports();
-  controller_.discard_revoked_replies(*final_result);
   return *std::move(final_result);
 }
 
@@ -409,6 +416,7 @@ void CtlSession::show_progress(const OperationResult& result) {
 
 int CtlSession::finish_moves(const OperationResult& result, const NodeNames& required_nodes,
                              const std::vector<AccountMove>& plan) {
+  if (!result.directory_error.empty()) return finish_command(result.directory_error);
   print_moves(format_, result, options_.is_dry_run, plan);
   for (const std::string& name : required_nodes) {
     if (result.failures.contains(name)) return finish_command(name + ": " + result.failures.at(name));
@@ -424,7 +432,7 @@ int CtlSession::finish_moves(const OperationResult& result, const NodeNames& req
 int CtlSession::finish_command(std::string_view problem) {
   controller_.close_connections();
   if (!problem.empty()) fmt::print(stderr, "hst: {}\n", problem);
-  return problem.empty() && !controller_.has_unsaved_change() ? kExitSuccess : kExitFailure;
+  return problem.empty() ? kExitSuccess : kExitFailure;
 }
 
 }  // namespace hst

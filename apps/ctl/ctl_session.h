@@ -41,14 +41,23 @@ class CtlSession {
   int add_revocation() { return set_revocation(true); }
   int remove_revocation() { return set_revocation(false); }
   int publish_members();
+  int rebuild_store();
   int call_application();
   int recover_logs();
 
  private:
   using Callback = ClusterController::Callback;
+  using DirectoryCallback = ClusterController::DirectoryCallback;
   using NodeNames = ClusterController::NodeNames;
 
   int set_revocation(bool is_revoked);
+  void mark_certificate_users(const PeerIdentity& identity, const DirectoryResult& result);
+  // For the commands that must work while no controller is active.
+  void try_read_directory();
+  // The next three throw Error unless the controller answers, and accepts the command.
+  void require_directory();
+  DirectoryResult run_command(const std::function<void(const DirectoryCallback&)>& start_command);
+  DirectoryResult update_directory(const DirectoryChange& change);
   OperationResult run_operation(const std::function<void(const Callback&)>& start_operation);
   OperationResult query_nodes(const NodeNames& nodes, const ControlRequest::Body& request);
   const std::string& get_account() const;

@@ -14,8 +14,10 @@
 namespace hst {
 
 class ControlClient;
-class DirectoryReports;
-class DirectoryStore;
+class DirectoryWatcher;
+namespace controller {
+struct Command;
+}  // namespace controller
 
 inline constexpr Duration kDefaultReplyTimeout = std::chrono::seconds{2};
 
@@ -27,47 +29,50 @@ struct OperationResult {
 
   // For a drain, until the last connection had left. The rest of `duration` was spent on copying logs.
   Duration move_duration{};
+  std::string directory_error;  // Why the controller has not recorded the operation's change, if it has not.
 
   // The sum of the MoveProgress replies.
   MoveProgress sum_progress() const;
 };
 
+struct DirectoryResult {
+  std::string error;  // Empty if the change has committed.
+  std::uint64_t override_count = 0;
+  std::uint64_t revocation_count = 0;
+  std::vector<std::string> unconfirmed_nodes;  // The members that may not have the change yet.
+  std::vector<std::string> affected_nodes;     // They may have sessions of the accounts in its overrides.
+  std::vector<std::string> revoked_nodes;      // The members that are known to have a revoked certificate.
+};
+
 // Contacts nodes in parallel and keeps its connections. Operations may overlap. Each runs its callback once,
-// later, on the loop, unless the controller is destroyed first. An unknown node name throws Error at once.
+// later, on the loop, unless this object is destroyed first. An unknown node name throws Error at once.
 // A policy's rate is the total for all nodes.
 class ClusterController {
  public:
   using NodeNames = std::vector<std::string>;
   using Callback = std::function<void(const OperationResult&)>;
+  using DirectoryCallback = std::function<void(const DirectoryResult&)>;
 
-  // A node that sends no first reply within `reply_timeout` is unreachable.
+  // A node or controller that sends no first reply within `reply_timeout` is unreachable. get_directory()
+  // will have the override and the revocation of `account`, and of no other.
   ClusterController(EventLoop& loop, const ClusterConfig& cluster,
-                    Duration reply_timeout = kDefaultReplyTimeout);
+                    Duration reply_timeout = kDefaultReplyTimeout, const std::string& account = {});
   ~ClusterController();
   ClusterController(const ClusterController&) = delete;
   ClusterController& operator=(const ClusterController&) = delete;
 
+  // Until the controller answers, it has only the cluster file's nodes. Later changes of the members apply
+  // only in read_directory().
   const Directory& get_directory() const { return directory_; }
-  // Throws Error if etcd was unavailable, so that get_directory() lacks the marks, overrides and accounts.
-  void require_stored_directory() const;
-  // Without etcd, this machine's directory file may be stale or absent. The first call then asks all nodes
-  // for their revoked keys, and with `lists_directory` for everything else too. It does not wait.
-  void request_directory_reports(bool lists_directory);
-  // Runs the loop until those reports are decisive, and merges them into get_directory(). Call it outside the
-  // loop's callbacks.
-  void merge_directory_reports();
-  // Runs the loop until the nodes have answered all changes, and then reads the drain marks again, from etcd
-  // or from the nodes. Of two controllers that each set marks and then call this, at least one sees both.
-  void reload_drain_marks();
-  // The accounts that have an override in get_directory() or in any of the reports.
-  std::set<std::string> list_overridden_accounts() const;
-  // Replaces the replies of the nodes whose certificates are revoked by failures.
-  void discard_revoked_replies(OperationResult& result) const;
+  // Runs the loop until the controller has answered. Returns why it has not, or an empty string. Throws Error
+  // if the controller rejects the operator. Call it outside the loop's callbacks.
+  std::string read_directory();
+  bool is_removed_node(const std::string& name) const;
   NodeNames get_node_names(std::optional<NodeRole> role = {}) const;
   // `callback` receives the partial result of an operation that moves connections.
   void set_progress_callback(Callback callback) { progress_callback_ = std::move(callback); }
-  // For one controller per machine. Operations then contact and report only `nodes`, which get their share of
-  // a rate by node count. Directory changes are still saved in full.
+  // For one such object per machine. Operations then contact and report only `nodes`, which get their share
+  // of a rate by node count. Directory changes are still saved in full.
   void restrict_to_nodes(const NodeNames& nodes) { scope_.emplace(nodes.begin(), nodes.end()); }
   // The other nodes' part of a later operation does not wait for `nodes`. They do theirs when they continue.
   void set_paused_nodes(const NodeNames& nodes) { paused_nodes_ = {nodes.begin(), nodes.end()}; }
@@ -91,63 +96,50 @@ class ClusterController {
   // Moves every connection to its account's placement.
   void rebalance_connections(const RebalanceRequest& request, const Callback& callback);
 
-  // Saves `change`, which blocks, and sends it to every node ahead of later requests, because a node may not
-  // share the store. If the store fails, it logs an error and still sends the change. Returns `change` with
-  // its revision.
-  DirectoryChange update_directory(const DirectoryChange& change);
-  // Sets the drain marks of the nodes that have the key of `identity` in their chain, and returns their
-  // names. A node that no request has reached counts if `identity` has its name.
-  NodeNames mark_certificate_users(const PeerIdentity& identity);
-  // The reached nodes of earlier releases, which ignore the revocation of an authority.
-  NodeNames list_outdated_nodes() const;
-  // Whether the store or a reachable node failed to save a change. Final after close_connections().
-  bool has_unsaved_change() const { return has_unsaved_change_; }
+  // The callbacks of the next four run when the connected nodes have applied the change, or after the reply
+  // timeout. For a revocation, all members must have saved it.
+  void update_directory(const DirectoryChange& change, const DirectoryCallback& callback);
+  void clear_overrides(const DirectoryCallback& callback);
+  // Replaces the members. A node that is neither drained nor in `lost_nodes` cannot be removed.
+  void publish_nodes(const std::vector<ClusterNode>& nodes, const NodeNames& lost_nodes,
+                     const DirectoryCallback& callback);
+  // Makes a controller that waits for nodes do without `lost_nodes`.
+  void rebuild_store(const NodeNames& lost_nodes, const DirectoryCallback& callback);
   // Drops the connection to a node that is known to have exited. Its requests in progress fail.
   void disconnect_node(const std::string& name);
   // Runs the loop until every request has ended, and then disconnects. Call it outside the loop's callbacks.
   void close_connections();
 
  private:
-  struct DrainProgress {
-    bool are_requests_sent = false;
-    bool are_marks_saved = false;
-  };
   using RequestFactory = std::function<ControlRequest::Body(const std::string& name)>;
 
   bool is_in_scope(const std::string& name) const { return !scope_ || scope_->contains(name); }
   NodeNames select_running_nodes(NodeNames nodes) const;
   std::size_t count_in_scope(const NodeNames& nodes) const;
   bool is_node_revoked(const std::string& name) const;
-  // Sends `change` to each of `nodes` now and periodically, until `progress` says that the store has it.
-  void repeat_unsaved_marks(const NodeNames& nodes, const DirectoryChange& change,
-                            const std::shared_ptr<const DrainProgress>& progress);
-  void send_change(const std::string& name, const DirectoryChange& change);
+  void send_command(controller::Command command, const DirectoryCallback& callback);
+  // Commits `change` and then calls `next_step`. If that fails, it reports the error to `callback` instead.
+  void run_after_change(const DirectoryChange& change, const Callback& callback,
+                        const std::function<void(const DirectoryResult&, const Callback&)>& next_step);
+  void start_drain(const NodeNames& nodes, const DrainRequest& request, bool keeps_logs,
+                   const Callback& callback);
   // `start_callback` runs when each node that is not paused has sent a first reply or failed.
   void send_requests(const NodeNames& nodes, const RequestFactory& make_request, const Callback& callback,
                      const std::function<void()>& start_callback = {});
   template <typename Request>
-  void send_paced_request(
-      const NodeNames& nodes, const Request& request, const ControlRequest::Body& count_request,
-      const Callback& callback, const std::function<void()>& start_callback = {},
-      const std::function<void()>& send_callback = [] {});
+  void send_paced_request(const NodeNames& nodes, const Request& request,
+                          const ControlRequest::Body& count_request, const Callback& callback,
+                          const std::function<void()>& start_callback = {});
 
   EventLoop& loop_;
-  std::unique_ptr<DirectoryStore> store_;
+  const Duration reply_timeout_;
   Directory directory_;
-  bool has_stored_directory_;
-  const bool uses_etcd_;
-  std::unique_ptr<DirectoryReports> reports_;  // Null before request_directory_reports().
-  std::size_t pending_report_count_ = 0;
-  bool lists_directory_ = false;           // Until the reports are merged.
+  std::unique_ptr<DirectoryWatcher> watcher_;
+  std::size_t pending_command_count_ = 0;
   std::shared_ptr<ControlClient> client_;  // Posted callbacks hold weak references, to detect destruction.
   std::optional<std::set<std::string>> scope_;
   std::set<std::string> paused_nodes_;
   Callback progress_callback_;
-  bool has_unsaved_change_ = false;
 };
-
-// Writes the node list of `cluster` to its etcd, and the revocations of the running nodes that etcd lacks.
-// Throws Error.
-void publish_members(const ClusterConfig& cluster);
 
 }  // namespace hst

@@ -11,14 +11,18 @@ namespace hst {
 
 inline constexpr Duration kDefaultCertificateValidity = std::chrono::days{365};
 
+// Whether the authority certificate exists. Without it, the cluster has never run.
+bool has_credentials(const ClusterConfig& cluster);
 // Creates the files that do not exist yet, and never replaces one.
 void create_missing_credentials(const ClusterConfig& cluster,
                                 Duration validity = kDefaultCertificateValidity);
-// Issues new node, operator and consumer certificates from the same authority. Status secrets stay.
+// Issues new node, controller, operator and consumer certificates from the same authority. Status secrets
+// stay.
 void rotate_certificates(const ClusterConfig& cluster, Duration validity = kDefaultCertificateValidity);
 // Signs with a key that verifiers already hold, so signers and verifiers may be one rotation apart.
 void rotate_token_keys(const ClusterConfig& cluster);
 
+// Also for a controller.
 std::shared_ptr<const Credentials> load_node_credentials(const ClusterConfig& cluster, std::string_view name);
 std::shared_ptr<const Credentials> load_operator_credentials(const ClusterConfig& cluster);
 // The operator's if this process can read them, and otherwise the consumer's.

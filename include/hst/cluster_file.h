@@ -23,25 +23,38 @@ struct EtcdConfig {
 struct ClusterConfig {
   std::filesystem::path path;
   std::filesystem::path credentials_directory;
-  std::filesystem::path directory_file;  // Drain marks and overrides, unless `etcd` is set.
-  std::optional<EtcdConfig> etcd;
+  std::filesystem::path directory_file;  // Only the migration reads it.
+  std::optional<EtcdConfig> etcd;  // The controllers' store. Without it, the one controller uses SQLite.
   NodeSettings settings;
   TomlValue application_settings = TomlValue::parse_text("", "");  // The [application] table.
   std::vector<ClusterNode> nodes;
+  // Each has a name, a control_address, a listen_address, and its data_directory as log_directory.
+  std::vector<ClusterNode> controllers;
 
   // Throws Error for an unknown `name`.
   const ClusterNode& get_node(std::string_view name) const;
   std::vector<ClusterNode> get_nodes(NodeRole role) const;
+  // Both throw Error if the file has no such controller.
+  const std::vector<ClusterNode>& require_controllers() const;
+  std::size_t get_controller_index(std::string_view name) const;
 };
 
 ClusterConfig load_cluster_file(const std::filesystem::path& path);
 
 // "ROLE-INDEX", with every address equal to `address`, and the log directory "logs/NAME".
 ClusterNode make_cluster_node(NodeRole role, std::size_t index, const SocketAddress& address);
+// "controller-INDEX", with the data_directory "logs/NAME".
+ClusterNode make_cluster_controller(std::size_t index, const SocketAddress& address);
 // Validates, writes and returns a cluster file. `settings_toml` is the body of its [node] table.
 ClusterConfig write_cluster_file(const std::filesystem::path& path, const std::vector<ClusterNode>& nodes,
                                  std::string_view settings_toml,
-                                 const std::filesystem::path& credentials_directory = "credentials");
+                                 const std::filesystem::path& credentials_directory = "credentials",
+                                 const std::vector<ClusterNode>& controllers = {});
+// Validates and appends one [[controllers]] table, and returns the new configuration.
+ClusterConfig add_cluster_controller(const std::filesystem::path& path, const ClusterNode& controller);
+
+// Like resolve_addresses(), but a name that does not resolve gives a warning and an empty result.
+std::vector<SocketAddress> try_resolve_addresses(const std::string& text);
 
 // The [[nodes]] tables alone.
 std::string format_cluster_nodes(const std::vector<ClusterNode>& nodes);

@@ -21,7 +21,9 @@ inline constexpr Duration kControlProgressInterval = std::chrono::milliseconds{2
 // delay no drain.
 struct DrainRequest {
   MovePolicy policy;
-  bool sets_drain_mark = false;  // A node with a mark is drained only when other nodes hold all its logs.
+  // The drain starts when the node has a drain mark, so that it also knows the marks of the same command. A
+  // node with a mark is drained only when other nodes hold all its logs.
+  bool awaits_drain_mark = false;
   // Whether a timed-out session that can still resume extends the timeout. Otherwise it is listed as unmoved.
   bool waits_for_resumes = true;
 };
@@ -40,12 +42,6 @@ struct RebalanceRequest {
 
 // --- Requests that can get an unfinished MoveProgress before Acknowledged.
 
-// The node applies the change and sends an unfinished MoveProgress at once, so that a slow disk does not make
-// it unreachable. Acknowledged follows when the change is saved, or RequestFailed if it cannot be.
-struct UpdateDirectoryRequest {
-  DirectoryChange change;
-};
-
 // Acknowledged waits for the handoffs in progress, which a following rebalance would otherwise miss.
 struct UndrainRequest {};
 
@@ -61,8 +57,6 @@ struct StatusRequest {
   std::string account_prefix;       // Restricts connection_count to these accounts.
   std::uint64_t account_limit = 0;  // The maximum size of busiest_accounts.
   Incarnation queried_log;
-  bool lists_key_revocations = false;
-  bool lists_directory = false;
 };
 
 // Answered with AccountLocation.
@@ -81,17 +75,9 @@ struct RecoverRequest {
   std::vector<std::string> running_nodes;  // Those that the operator reaches, and that have a working disk.
 };
 
-// Answered with RevocationList. It is the only request that a member's or a consumer's certificate may issue.
-struct RevocationsRequest {
-  bool lists_directory = false;
-  // A node's digest of its OverrideVersions, or zero. A node with another digest lists its own versions.
-  std::uint64_t override_digest = 0;
-};
-
 struct ControlRequest {
   using Body = std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest,
-                            RebalanceRequest, UpdateDirectoryRequest, RecoverRequest, ApplicationRequest,
-                            DisconnectRequest, RevocationsRequest>;
+                            RebalanceRequest, RecoverRequest, ApplicationRequest, DisconnectRequest>;
   std::uint64_t id = 0;
   Body body;
 };
@@ -119,15 +105,10 @@ struct NodeStatus {
   std::uint64_t connection_count = 0;  // Terminal connections that the node owns.
   double order_rate = 0;               // Per second, over the last few seconds.
   std::vector<AccountLoad> busiest_accounts;
-  ReplicationStatus replication;             // Its `log` is zero without replication.
-  std::uint64_t queried_generation = 0;      // ReplicatedLog::get_newest_generation() of `queried_log`.
-  std::vector<std::string> key_revocations;  // Entries of the revocation list.
+  ReplicationStatus replication;         // Its `log` is zero without replication.
+  std::uint64_t queried_generation = 0;  // ReplicatedLog::get_newest_generation() of `queried_log`.
   std::vector<FeedConsumerStatus> consumers;
   Duration retained_duration{};  // FeedService::get_retained_duration().
-  // With lists_directory: the node's view, as a change of an empty directory.
-  DirectoryChange directory;
-  // False for releases that ignore lists_directory.
-  bool supports_directory_listing = false;
 };
 
 struct LocatedConnection {
@@ -165,32 +146,9 @@ struct RecoveredLogs {
   std::vector<Incarnation> logs;  // Their seals are in progress.
 };
 
-// The override of an account that a command has changed.
-struct OverrideVersion {
-  std::string gateway;         // Empty if the account has none.
-  std::int64_t timestamp = 0;  // See DirectoryChange.
-};
-
-// The revisions of the directory file that may list an entry which a command has lifted since.
-struct RevisionRange {
-  std::int64_t begin = 0;
-  std::int64_t end = 0;
-};
-
-struct RevocationList {
-  std::vector<std::string> entries;
-  bool is_complete = false;   // The node has kept it on its disk, or has copied it from other nodes.
-  DirectoryChange directory;  // As in NodeStatus.
-  bool is_applied = false;    // The node serves clients with it, even if it is not complete.
-  std::map<std::string, OverrideVersion> override_versions;  // By the keys of DirectoryChange::overrides.
-  std::map<std::string, RevisionRange> lifted_entries;       // With `directory` or `override_versions`.
-  // The DirectoryChange::timestamp of the last revoke or unrevoke of each entry, whether it is listed or not.
-  std::map<std::string, std::int64_t> timestamps;
-};
-
 struct ControlReply {
   using Body = std::variant<Acknowledged, RequestFailed, NodeStatus, AccountLocation, MoveProgress,
-                            ApplicationReply, RecoveredLogs, Disconnected, RevocationList>;
+                            ApplicationReply, RecoveredLogs, Disconnected>;
   std::uint64_t id = 0;  // That of the request.
   Body body;
 };
@@ -198,7 +156,6 @@ struct ControlReply {
 // Whether every member of the node's log group is current. True without replication.
 bool has_complete_log_group(const NodeStatus& status);
 bool is_operator(const PeerIdentity& peer, const ServerSettings& settings = {});
-bool is_member(const PeerIdentity& peer, const Directory& directory);
 // An operator or a consumer.
 bool may_read_feed(const PeerIdentity& peer, const ServerSettings& settings);
 // Throws Error if a value is out of range.

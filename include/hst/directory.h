@@ -58,6 +58,8 @@ struct ClusterNode {
   SocketType socket_type = SocketType::kUdp;
 
   SocketAddress get_address(AddressKind kind) const;
+  // The host name and port, if it has a name.
+  std::string format_address(AddressKind kind) const;
   void set_address(AddressKind kind, const SocketAddress& address);
   void set_named_address(AddressKind kind, NamedAddress address);
   // If the host name has both IPv4 and IPv6 addresses: the first in the other family than get_address().
@@ -81,10 +83,8 @@ struct DirectoryChange {
   std::map<std::string, bool> drain_marks;  // Node name to whether it is marked.
   // From the result of escape_account() to a gateway name. An empty name removes the override.
   std::map<std::string, std::string> overrides;
-  std::map<std::string, bool> revocations;  // Entry to whether it is in the revocation list.
-  std::int64_t revision = 0;  // At which the store saved the change. Zero if it has not, or has no revisions.
-  // Of the command, in microseconds of Unix time, or zero. It orders the overrides that nodes exchange.
-  std::int64_t timestamp = 0;
+  std::map<std::string, bool> revocations;          // Entry to whether it is in the revocation list.
+  std::optional<std::vector<ClusterNode>> members;  // Replaces the list.
 
   bool operator==(const DirectoryChange&) const = default;
 };
@@ -94,19 +94,20 @@ struct DirectoryState {
   std::set<std::string, std::less<>> drain_marks;
   std::map<std::string, std::string, std::less<>> overrides;
   std::set<std::string, std::less<>> revocations;
-  std::int64_t revision = 0;           // Of the store, if it has revisions. It is not compared.
-  bool has_published_members = false;  // `members` has come from etcd, and not from a cluster file.
 
   void apply_change(const DirectoryChange& change);
-  bool operator==(const DirectoryState& other) const;
+  bool operator==(const DirectoryState&) const = default;
 };
 
-// An immutable index of a DirectoryState. The pointers that it returns live as long as it does.
+// An index of a DirectoryState. The pointers that it returns are valid until its members change.
 class Directory {
  public:
   using GatewayFilter = std::function<bool(const ClusterNode&)>;
 
   explicit Directory(DirectoryState state);
+
+  // Its cost does not depend on the number of overrides and revocations that stay.
+  void apply_change(const DirectoryChange& change);
 
   const DirectoryState& get_state() const { return state_; }
   const ClusterNode* find_node(std::string_view name) const;
@@ -143,6 +144,7 @@ class Directory {
 
   using Rank = std::pair<double, std::size_t>;  // A score, and the index of its member.
 
+  void index_members();
   bool is_candidate(const ClusterNode& node) const;
   // The best `max_count` candidates, in order.
   std::vector<Rank> rank_gateways(std::string_view account, std::size_t max_count) const;

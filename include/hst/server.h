@@ -16,9 +16,6 @@
 
 namespace hst {
 
-struct RevocationList;
-struct RevocationsRequest;
-
 // The name in the operator's certificate that `hst init` issues.
 inline constexpr std::string_view kOperatorName = "operator";
 // And that in the consumer's.
@@ -45,8 +42,6 @@ struct ServerSettings {
 };
 
 struct ServerConfig {
-  using SaveCallback = std::function<void(const std::string& error)>;  // `error` is empty on success.
-
   std::string name;  // Must be a member of `directory`, which gives the node's role.
   DirectoryState directory;
   ServerSettings settings;
@@ -60,11 +55,6 @@ struct ServerConfig {
   // A clock that also advances while handlers run, such as read_clock. It bounds the handlers' time in each
   // iteration. By default it is `clock`.
   std::function<TimePoint()> handler_clock;
-  // Receives an operator's change. It must call Server::set_directory() and, once the change is durable, the
-  // SaveCallback. By default the change is applied in memory.
-  std::function<void(const DirectoryChange&, SaveCallback)> directory_change_callback;
-  // Amends a reply with what the node's disk knows. Without it, the list is complete and applied.
-  std::function<void(const RevocationsRequest&, RevocationList&)> revocation_list_callback;
   LogSource* log_source = nullptr;  // If set, the Server serves the feed. It must outlive the Server.
   // If set, it is the delivery store and the log source, and the Server tells it about the directory, drains
   // and the shutdown. It must outlive the Server.
@@ -111,7 +101,7 @@ class Server {
   bool is_moving(SessionId id) const;
   std::size_t get_pending_move_count() const;
   const ClusterNode& get_node() const;
-  // Valid until the next set_directory().
+  // Its nodes are valid until the next change of the directory.
   const Directory& get_directory() const;
   NodeState get_state() const;
   // False while a replicated log has no quorum, as just after the start. The node then takes no connection.
@@ -134,6 +124,9 @@ class Server {
 
   // Only members are peers. A change of this node's drain mark starts or ends a drain.
   void set_directory(DirectoryState state);
+  // Like set_directory(). An override or a revocation costs only the time for the sessions that it concerns.
+  // Returns whether an override in `change` concerns an account with sessions on this node.
+  bool apply_directory_change(const DirectoryChange& change);
   // Refuses new connections and moves all away, until end_drain(). Replaces a drain in progress.
   void start_drain(const MovePolicy& policy = {});
   void end_drain();

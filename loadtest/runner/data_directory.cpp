@@ -4,6 +4,7 @@
 #include <sys/file.h>
 #include <unistd.h>
 
+#include "cluster/controller_store.h"
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
 #include "support/logging.h"
@@ -98,7 +99,8 @@ void DataDirectory::create_cluster(const RunConfig& config) {
   const auto write_cluster = [&](const char* name, const std::vector<ClusterNode>& nodes) {
     return write_cluster_file(
         path_ / name, nodes, config.scenario.node_settings + config.scenario.application_settings,
-        config.coordination ? fs::absolute(config.coordination->credentials_directory) : kCredentials);
+        config.coordination ? fs::absolute(config.coordination->credentials_directory) : kCredentials,
+        config.plan.controllers);
   };
   cluster_ = write_cluster(kClusterFile, config.plan.cluster_nodes);
   if (config.scenario.has_clone())
@@ -111,7 +113,9 @@ void DataDirectory::create_cluster(const RunConfig& config) {
   ClusterConfig local_cluster = cluster_;
   local_cluster.nodes.clear();
   for (const NodeIndex node : config.plan.local_nodes) local_cluster.nodes.push_back(cluster_.nodes[node]);
+  if (config.plan.local_controllers.empty()) local_cluster.controllers.clear();
   create_missing_credentials(local_cluster);
+  if (!is_resumed_ && !local_cluster.controllers.empty()) create_controller_store(cluster_);
 }
 
 void DataDirectory::sync_node_results() const {

@@ -25,6 +25,8 @@ struct HostPlan {
   std::string host_name;
   std::vector<ClusterNode> cluster_nodes;  // Of all hosts, indexed by NodeIndex.
   NodeSet local_nodes;
+  std::vector<ClusterNode> controllers;  // Of all hosts.
+  std::vector<std::size_t> local_controllers;
   int node_nice_increment = 0;
   std::optional<CorePartition> core_partition;
   std::vector<NodeSet> proxy_shards;  // The local nodes of each proxy process.

@@ -2,7 +2,7 @@
 
 #include <sched.h>
 
-#include "hst/directory_store.h"
+#include "loadtest/runner/controller_group.h"
 #include "loadtest/runner/node_events.h"
 #include "loadtest/runner/shard_group.h"
 #include "support/errors.h"
@@ -110,7 +110,7 @@ class HostRun {
     if (plan.local_nodes.empty()) return;
     print_progress(fmt::format("starting nodes: {}, proxy processes: {}", plan.local_nodes.size(),
                                plan.proxy_shards.size()));
-    open_directory_store(context_.data.get_cluster())->save_change(past_events.directory_change);
+    controllers_.start_controllers();
     for (std::size_t shard = 0; shard < plan.proxy_shards.size(); ++shard) {
       std::string names;
       for (const NodeIndex node : plan.proxy_shards[shard])
@@ -118,11 +118,14 @@ class HostRun {
       proxies_.start_shard(shard, {"--nodes", names});
     }
     require_within(kStartTimeout, "the start of the proxies", [&] { return proxies_.are_all_ready(); });
+    require_within(kStartTimeout, "the start of the controller",
+                   [&] { return controllers_.are_all_ready(); });
     NodeSet nodes = plan.local_nodes;
     std::erase_if(nodes, [&](NodeIndex node) { return past_events.killed_nodes.contains(node); });
     for (const NodeIndex node : nodes) nodes_.start_node(node);
     require_within(kStartTimeout, "the start of the nodes",
                    [&] { return nodes_.get_ready_count() == nodes.size(); });
+    events_.set_drain_marks(past_events.drain_marks);
     sample_connection_counts();  // Opens the control connections, so that no event waits for a handshake.
   }
 
@@ -266,6 +269,7 @@ class HostRun {
   HostSampler sampler_;
   RunContext context_;
   ShardGroup proxies_{context_, "proxy"};
+  ControllerGroup controllers_{context_};
   NodeGroup nodes_{context_};
   ShardGroup terminals_{context_, "terminals"};
   NodeEvents events_{context_, nodes_};

@@ -13,13 +13,6 @@
 namespace hst::runner {
 namespace {
 
-constexpr Duration kRemotePollInterval = std::chrono::seconds{1};
-
-bool is_serving(const OperationResult& result) {
-  return !result.replies.empty() &&
-         std::get<NodeStatus>(result.replies.begin()->second).state == NodeState::kServing;
-}
-
 // The nodes that a fault hits. A cut between nodes isolates its smaller side.
 std::optional<NodeSet> find_subject_nodes(const scenario::Action& action) {
   using Result = std::optional<NodeSet>;
@@ -44,8 +37,7 @@ std::optional<NodeSet> find_subject_nodes(const scenario::Action& action) {
 PastEvents replay_past_events(const scenario::Scenario& scenario, Duration elapsed_time) {
   PastEvents past;
   const auto set_marks = [&](const NodeSet& nodes, bool is_marked) {
-    for (const NodeIndex node : nodes)
-      past.directory_change.drain_marks[scenario.get_node_name(node)] = is_marked;
+    for (const NodeIndex node : nodes) past.drain_marks[node] = is_marked;
   };
   const Overloaded replay_action{
       [&](const scenario::Drain& drain) { set_marks(drain.nodes, !drain.restart_after); },
@@ -101,6 +93,7 @@ void NodeEvents::apply_event(std::size_t event_index) {
   const Overloaded apply_action{
       [&](const scenario::Drain& drain) { apply_drain(event_index, drain); },
       [&](const scenario::Undrain& undrain) {
+        if (context_.config.plan.local_nodes.empty()) return;
         nodes_.get_controller().undrain_nodes(
             scenario_.get_node_names(undrain.nodes),
             {.targets = scenario_.get_node_names(undrain.targets), .duration = undrain.duration},
@@ -165,13 +158,14 @@ std::vector<report::GatewayMoves> NodeEvents::list_incomplete_drains() const {
 }
 
 void NodeEvents::apply_drain(std::size_t event_index, const scenario::Drain& drain) {
+  // This host's marks would reach the nodes before their own hosts' requests.
+  if (select_local_nodes(drain.nodes).empty()) return;
   for (const NodeIndex node : drain.nodes) {
     restart_event_by_node_.erase(node);
     if (nodes_.is_local(node) && nodes_.is_running(node) && scenario_.is_gateway(node))
       incomplete_drains_.emplace(event_index, node);
     if (!drain.restart_after) continue;
     restart_event_by_node_[node] = event_index;
-    if (!nodes_.is_local(node)) poll_remote_restart(event_index, node, drain.duration + *drain.restart_after);
   }
   const auto finish_drain = [this, event_index, &drain](const OperationResult& result) {
     if (result.replies.empty() && result.failures.empty()) return;
@@ -234,18 +228,14 @@ void NodeEvents::restart_drained_node(std::size_t event_index, NodeIndex node, D
                    [this, delay, start_node] { context_.loop.add_timer(read_clock() + delay, start_node); });
 }
 
-// Only the node's own host knows when it restarts. The others keep the drain mark until the node serves.
-void NodeEvents::poll_remote_restart(std::size_t event_index, NodeIndex node, Duration delay) {
-  if (!remote_controller_) remote_controller_.emplace(context_.loop, context_.data.get_cluster());
-  const std::string name = scenario_.get_node_name(node);
-  const auto handle_status = [this, event_index, node, name](const OperationResult& result) {
-    if (!is_restart_pending(event_index, node)) return;
-    remote_controller_->disconnect_node(name);
-    if (is_serving(result)) return finish_restart(event_index, node);
-    poll_remote_restart(event_index, node, Duration::zero());
-  };
-  context_.loop.add_timer(read_clock() + delay + kRemotePollInterval, [this, name, handle_status] {
-    remote_controller_->send_request({name}, StatusRequest{}, handle_status);
+void NodeEvents::set_drain_marks(const std::map<NodeIndex, bool>& marks) {
+  DirectoryChange change;
+  for (const auto& [node, is_marked] : marks) {
+    if (nodes_.is_local(node)) change.drain_marks[scenario_.get_node_name(node)] = is_marked;
+  }
+  if (change.drain_marks.empty()) return;
+  nodes_.get_controller().update_directory(change, [this](const DirectoryResult& result) {
+    if (!result.error.empty()) context_.report_error("cannot change a drain mark: " + result.error);
   });
 }
 
@@ -254,7 +244,7 @@ void NodeEvents::finish_restart(std::size_t event_index, NodeIndex node) {
   restart_event_by_node_.erase(node);
   const std::string name = scenario_.get_node_name(node);
   context_.print_progress(name + " restarted");
-  nodes_.get_controller().update_directory({.drain_marks = {{name, false}}});
+  set_drain_marks({{node, false}});
 }
 
 bool NodeEvents::is_restart_pending(std::size_t event_index, NodeIndex node) const {
@@ -268,6 +258,7 @@ ClusterController::Callback NodeEvents::track_operation(std::size_t event_index,
   return [this, event_index, callback = std::move(callback)](const OperationResult& result) {
     --pending_operation_count_;
     const std::string& label = scenario_.events[event_index].label;
+    if (!result.directory_error.empty()) context_.report_error(label + " failed: " + result.directory_error);
     for (const NodeIndex node : context_.config.plan.local_nodes) {
       const auto failure = result.failures.find(scenario_.get_node_name(node));
       if (failure == result.failures.end()) continue;

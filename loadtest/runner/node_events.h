@@ -12,20 +12,21 @@ namespace hst::runner {
 
 // The lasting effect of the events before some time, for a host that joins a run in progress.
 struct PastEvents {
-  DirectoryChange directory_change;
+  std::map<NodeIndex, bool> drain_marks;
   std::set<NodeIndex> killed_nodes;
 };
 
 PastEvents replay_past_events(const scenario::Scenario& scenario, Duration elapsed_time);
 
-// Applies this host's share of the node events: the signals and control requests to its own nodes, and every
-// drain mark to its own directory file.
+// Applies this host's share of the node events: the signals and control requests to its own nodes.
 class NodeEvents {
  public:
   NodeEvents(const RunContext& context, NodeGroup& nodes);
 
   // Schedules the events from `elapsed_time` on.
   void schedule_events(TimePoint start_time, Duration elapsed_time);
+  // Sets or clears the marks of the local nodes among them.
+  void set_drain_marks(const std::map<NodeIndex, bool>& marks);
   // No node is started after this call.
   void cancel_restarts() { restart_event_by_node_.clear(); }
   bool has_pending_operations() const { return pending_operation_count_ > 0; }
@@ -40,9 +41,9 @@ class NodeEvents {
   void apply_drain(std::size_t event_index, const scenario::Drain& drain);
   void apply_clone(std::size_t event_index, const scenario::Clone& clone);
   void apply_restart(std::size_t event_index, const scenario::Restart& restart);
-  void kill_node(NodeIndex node, NodeGroup::Callback exit_callback = [] {});
+  void kill_node(
+      NodeIndex node, NodeGroup::Callback exit_callback = [] {});
   void restart_drained_node(std::size_t event_index, NodeIndex node, Duration delay);
-  void poll_remote_restart(std::size_t event_index, NodeIndex node, Duration delay);
   void finish_restart(std::size_t event_index, NodeIndex node);
   bool is_restart_pending(std::size_t event_index, NodeIndex node) const;
 
@@ -57,7 +58,6 @@ class NodeEvents {
   TimePoint start_time_;
   DiskFaults disk_faults_;
   CpuLimiter cpu_limiter_;
-  std::optional<ClusterController> remote_controller_;
   // The drain event whose restart_after governs a node. A later drain, kill or restart event supersedes it.
   std::map<NodeIndex, std::size_t> restart_event_by_node_;
   std::vector<report::DrainResult> drain_results_;

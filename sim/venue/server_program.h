@@ -10,7 +10,7 @@ class ServerProgram final : public Program {
  public:
   static constexpr Duration kRestartDelay = 100ms;
 
-  // `config` needs the directory, its callback, the settings and the process's EndpointConfig.
+  // `config` needs the directory, the settings and the process's EndpointConfig.
   ServerProgram(Process& process, VenueHistory& history, ServerConfig config);
 
   // Acts like SIGTERM. The host restarts after the process has exited.

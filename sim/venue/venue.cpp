@@ -12,6 +12,28 @@ ProgramFactory make_factory(VenueHistory& history) {
   };
 }
 
+// Returns the change from `earlier` to `later`. The venue revokes nothing.
+DirectoryChange subtract_directory(const DirectoryState& later, const DirectoryState& earlier) {
+  DirectoryChange change;
+  if (later.members != earlier.members) change.members = later.members;
+  for (const DirectoryState* state : {&later, &earlier}) {
+    for (const std::string& mark : state->drain_marks) {
+      if (later.drain_marks.contains(mark) != earlier.drain_marks.contains(mark))
+        change.drain_marks[mark] = state == &later;
+    }
+  }
+  for (const auto& [account, gateway] : earlier.overrides) change.overrides[account] = "";
+  for (const auto& [account, gateway] : later.overrides) {
+    const auto entry = earlier.overrides.find(account);
+    if (entry != earlier.overrides.end() && entry->second == gateway) {
+      change.overrides.erase(account);
+    } else {
+      change.overrides[account] = gateway;
+    }
+  }
+  return change;
+}
+
 }  // namespace
 
 Venue::Venue(Simulation& simulation, VenueHistory& history, std::vector<HostConfig> nodes)
@@ -44,17 +66,8 @@ void Venue::list_members() {
 
 std::unique_ptr<Program> Venue::start_server(Process& process, EndpointConfig endpoint) {
   if (directory_.members.empty()) list_members();
-  ServerConfig config{.directory = directory_, .endpoint = std::move(endpoint)};
-  config.directory_change_callback = [this, &host = process.get_host()](
-                                         const DirectoryChange& change,
-                                         const ServerConfig::SaveCallback& callback) {
-    DirectoryState directory = directory_;
-    directory.apply_change(change);
-    set_directory(directory);
-    host.get_program<ServerProgram>().get_server().set_directory(directory);
-    host.schedule_task(simulation_.get_time() + random_.draw_duration(10ms), [callback] { callback({}); });
-  };
-  return std::make_unique<ServerProgram>(process, history_, std::move(config));
+  return std::make_unique<ServerProgram>(
+      process, history_, ServerConfig{.directory = directory_, .endpoint = std::move(endpoint)});
 }
 
 Host& Venue::add_terminal_host(HostConfig config, const LinkConditions& access_link) {
@@ -95,10 +108,17 @@ void Venue::set_directory(DirectoryState directory) {
     const TimePoint time = simulation_.get_time() + random_.draw_log_uniform(100us, 1s);
     for (Process* process : node->list_processes()) {
       process->schedule_task(time, [this, process] {
-        dynamic_cast<ServerProgram&>(process->get_program()).get_server().set_directory(directory_);
+        Server& server = dynamic_cast<ServerProgram&>(process->get_program()).get_server();
+        server.apply_directory_change(subtract_directory(directory_, server.get_directory().get_state()));
       });
     }
   }
+}
+
+void Venue::change_directory(const DirectoryChange& change) {
+  DirectoryState directory = directory_;
+  directory.apply_change(change);
+  set_directory(std::move(directory));
 }
 
 void Venue::write_fills(Host& node) {

@@ -23,8 +23,9 @@ class Venue {
   void start_terminal(Host& host, TerminalHistory terminal);
   void send_request(const Host& node, ControlRequest::Body request);
   void wait_for_replies();
-  // Each node learns the new directory after a random delay, as from a watch.
+  // Each node learns the new directory after a random delay, as from the controller.
   void set_directory(DirectoryState directory);
+  void change_directory(const DirectoryChange& change);
   void write_fills(Host& node);
   // Acts like SIGTERM, and starts the node again when it has exited.
   void restart_node(Host& node);

@@ -144,11 +144,9 @@ class VenueRun {
       case 4:
         return venue_.send_request(gateway, RebalanceRequest{.policy = draw_policy()});
       case 5:
-        return venue_.send_request(
-            node, UpdateDirectoryRequest{{.drain_marks = {{gateway.get_name(), random_.draw_bool(0.6)}}}});
+        return venue_.change_directory({.drain_marks = {{gateway.get_name(), random_.draw_bool(0.6)}}});
       case 6:
-        return venue_.send_request(node,
-                                   UpdateDirectoryRequest{{.overrides = {{account, gateway.get_name()}}}});
+        return venue_.change_directory({.overrides = {{account, gateway.get_name()}}});
       case 7:
         return change_weight(gateway);
       case 8:

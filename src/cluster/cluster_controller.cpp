@@ -3,15 +3,9 @@
 #include <algorithm>
 
 #include "cluster/control_client.h"
-#include "cluster/directory_reports.h"
-#include "cluster/etcd_store.h"
-#include "cluster/local_changes.h"
-#include "cluster/operator_store.h"
-#include "cluster/pending_changes.h"
-#include "cluster/revocation_votes.h"
+#include "cluster/directory_watcher.h"
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
-#include "support/logging.h"
 
 namespace hst {
 namespace {
@@ -73,20 +67,6 @@ ClusterController::Callback include_step(const OperationResult& step,
   };
 }
 
-std::vector<std::string> query_revocations(const ClusterConfig& cluster) {
-  RevocationVotes votes;
-  EventLoop loop;
-  ControlClient client{loop, cluster, kDefaultReplyTimeout};
-  for (const ClusterNode& node : cluster.nodes) {
-    client.send_request(node, RevocationsRequest{}, [&](const ControlReply::Body& reply) {
-      if (const auto* list = std::get_if<RevocationList>(&reply)) votes.add_list(*list);
-      client.disconnect_node(node.name);
-    });
-  }
-  while (client.has_pending_requests()) loop.run_once(kNever);
-  return votes.select_entries(/*has_own_list=*/true);
-}
-
 }  // namespace
 
 MoveProgress OperationResult::sum_progress() const {
@@ -106,86 +86,44 @@ MoveProgress OperationResult::sum_progress() const {
   return total;
 }
 
-ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout)
+ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout,
+                                     const std::string& account)
     : loop_(loop),
-      store_(std::make_unique<OperatorStore>(cluster, reply_timeout)),
-      directory_(store_->load_state()),
-      has_stored_directory_(!cluster.etcd || directory_.get_state().revision > 0),
-      uses_etcd_(cluster.etcd.has_value()),
+      reply_timeout_(reply_timeout),
+      directory_({.members = cluster.nodes}),
       client_(std::make_shared<ControlClient>(loop, cluster, reply_timeout)) {
-  // The nodes would refuse the requests, but not the changes that a command writes to the store.
-  if (directory_.is_certificate_revoked(load_operator_credentials(cluster)->get_identity()))
-    throw Error(ErrorKind::kCredentials, "the operator's certificate is revoked; replace operator.pem");
+  const auto apply_change = [this](DirectoryChange change) {
+    change.members.reset();  // Operations in progress refer to the members.
+    directory_.apply_change(change);
+    return false;
+  };
+  watcher_ = std::make_unique<DirectoryWatcher>(
+      loop, cluster,
+      DirectoryWatcher::Config{.credentials = load_operator_credentials(cluster),
+                               .account = account,
+                               .change_callback = apply_change});
 }
 
 ClusterController::~ClusterController() = default;
 
-void ClusterController::require_stored_directory() const {
-  if (!has_stored_directory_)
-    throw Error(ErrorKind::kSystem, "this command must read the directory, but etcd is unavailable");
-}
-
-void ClusterController::request_directory_reports(bool lists_directory) {
-  if (uses_etcd_ || reports_) return;
-  reports_ = std::make_unique<DirectoryReports>();
-  lists_directory_ = lists_directory;
-  const StatusRequest request{.lists_key_revocations = true, .lists_directory = lists_directory};
-  for (const ClusterNode& node : directory_.get_state().members) {
-    ++pending_report_count_;
-    client_->send_request(node, request, [this, name = node.name](const ControlReply::Body& reply) {
-      if (is_last_reply(reply)) --pending_report_count_;
-      const auto* status = std::get_if<NodeStatus>(&reply);
-      if (status != nullptr && !is_node_revoked(name)) reports_->add_report(name, *status);
-    });
+std::string ClusterController::read_directory() {
+  const controller::ControllerClient& client = watcher_->get_client();
+  for (const TimePoint deadline = read_clock() + reply_timeout_; !watcher_->is_fresh();
+       loop_.run_once(deadline)) {
+    if (!client.get_rejection().empty())
+      throw Error(ErrorKind::kCredentials, "the controller rejects operator.pem: " + client.get_rejection());
+    if (loop_.get_time() >= deadline) return client.describe_delay();
   }
+  directory_ = watcher_->get_directory();
+  return {};
 }
 
-void ClusterController::merge_directory_reports() {
-  if (!reports_) return;
-  const std::size_t node_count = directory_.get_state().members.size();
-  while (pending_report_count_ > 0 && (lists_directory_ || !reports_->has_key_majority(node_count)))
-    loop_.run_once(kNever);
-  DirectoryState state = directory_.get_state();
-  for (const std::string& entry : reports_->select_key_revocations()) state.revocations.insert(entry);
-  directory_ = Directory{std::move(state)};
-  if (!std::exchange(lists_directory_, false)) return;
-  for (const std::string& name : get_node_names()) {
-    if (is_node_revoked(name)) reports_->remove_report(name);
-  }
-  directory_ = Directory{reports_->select_state(directory_.get_state())};
-}
-
-void ClusterController::reload_drain_marks() {
-  while (client_->has_pending_requests()) loop_.run_once(kNever);
-  if (!uses_etcd_) {
-    reports_.reset();
-    request_directory_reports(/*lists_directory=*/true);
-    return merge_directory_reports();
-  }
-  const DirectoryState stored_state = store_->load_state();
-  has_stored_directory_ = stored_state.revision > 0;
-  require_stored_directory();
-  DirectoryState state = directory_.get_state();
-  state.drain_marks = stored_state.drain_marks;
-  directory_ = Directory{std::move(state)};
-}
-
-std::set<std::string> ClusterController::list_overridden_accounts() const {
-  std::set<std::string> accounts = reports_ ? reports_->list_overridden_accounts() : std::set<std::string>{};
-  for (const auto& [account, gateway] : directory_.get_state().overrides) accounts.insert(account);
-  return accounts;
+bool ClusterController::is_removed_node(const std::string& name) const {
+  return watcher_->is_removed_node(name);
 }
 
 bool ClusterController::is_node_revoked(const std::string& name) const {
-  return directory_.is_certificate_revoked(client_->get_handshake_result(name).peer);
-}
-
-void ClusterController::discard_revoked_replies(OperationResult& result) const {
-  std::erase_if(result.replies, [&](const auto& reply) {
-    if (std::holds_alternative<Acknowledged>(reply.second) || !is_node_revoked(reply.first)) return false;
-    result.failures[reply.first] = kRevokedNodeReason;
-    return true;
-  });
+  return directory_.is_certificate_revoked(client_->get_identity(name));
 }
 
 ClusterController::NodeNames ClusterController::get_node_names(std::optional<NodeRole> role) const {
@@ -266,13 +204,12 @@ template <typename Request>
 void ClusterController::send_paced_request(const NodeNames& nodes, const Request& request,
                                            const ControlRequest::Body& count_request,
                                            const Callback& callback,
-                                           const std::function<void()>& start_callback,
-                                           const std::function<void()>& send_callback) {
+                                           const std::function<void()>& start_callback) {
   check_nodes(nodes);
   check_nodes(request.policy.targets, NodeRole::kGateway);
   if (request.policy.rate == 0) {
-    send_callback();
-    return send_requests(nodes, [&](const std::string&) { return request; }, callback, start_callback);
+    return send_requests(
+        nodes, [&](const std::string&) { return request; }, callback, start_callback);
   }
   send_request(select_running_nodes(nodes), count_request, [=, this](const OperationResult& counts) {
     NodeNames reachable_nodes;
@@ -300,7 +237,6 @@ void ClusterController::send_paced_request(const NodeNames& nodes, const Request
       node_request.policy.rate = scope_rate * count / std::max(total_count, count);
       return node_request;
     };
-    send_callback();
     send_requests(reachable_nodes, make_request, include_step(counts, callback), start_callback);
   });
 }
@@ -308,118 +244,125 @@ void ClusterController::send_paced_request(const NodeNames& nodes, const Request
 void ClusterController::send_request(const NodeNames& nodes, const ControlRequest::Body& request,
                                      const Callback& callback) {
   check_nodes(nodes);
-  send_requests(nodes, [&](const std::string&) { return request; }, callback);
+  send_requests(
+      nodes, [&](const std::string&) { return request; }, callback);
 }
 
-void ClusterController::send_change(const std::string& name, const DirectoryChange& change) {
-  if (!is_in_scope(name)) return;
-  const auto handle_reply = [this, name,
-                             has_replied = std::make_shared<bool>()](const ControlReply::Body& reply) {
-    // A failure before the first reply is an unreachable node, which does not fail a command.
-    const bool is_reachable = std::exchange(*has_replied, true);
-    const auto* failure = std::get_if<RequestFailed>(&reply);
-    if (failure == nullptr || !is_reachable) return;
-    has_unsaved_change_ = true;
-    log_error("a node did not save the directory change, and may lose it at its next start",
-              {{"node", name}, {"error", failure->reason}});
-  };
-  client_->send_request(*directory_.find_node(name), UpdateDirectoryRequest{change}, handle_reply);
-}
-
-DirectoryChange ClusterController::update_directory(const DirectoryChange& change) {
-  DirectoryChange saved_change = change;
-  saved_change.timestamp = read_command_timestamp();
-  try {
-    saved_change.revision = store_->save_change(change);
-  } catch (const std::exception& error) {
-    has_unsaved_change_ = true;
-    log_error("cannot save the directory change; the nodes apply it only temporarily",
-              {{"error", error.what()}});
+void ClusterController::send_command(controller::Command command, const DirectoryCallback& callback) {
+  command.confirmation_timeout = reply_timeout_;
+  if (scope_ || !paused_nodes_.empty()) {
+    command.awaited_nodes = select_running_nodes(get_node_names());
+    std::erase_if(*command.awaited_nodes, [this](const std::string& name) { return !is_in_scope(name); });
   }
-  DirectoryState state = directory_.get_state();
-  state.apply_change(change);
-  directory_ = Directory{std::move(state)};
-  for (const std::string& name : get_node_names()) send_change(name, saved_change);
-  return saved_change;
+  ++pending_command_count_;
+  watcher_->send_command(
+      std::move(command), reply_timeout_, [=, this](const controller::CommandResult& result) {
+        if (!result.is_last) return;
+        // The callback may destroy this object.
+        loop_.post([=, this, client = std::weak_ptr{client_}] {
+          if (client.expired()) return;
+          --pending_command_count_;
+          callback({result.error, result.override_count, result.revocation_count, result.unconfirmed_nodes,
+                    result.affected_nodes, result.revoked_nodes});
+        });
+      });
 }
 
-ClusterController::NodeNames ClusterController::mark_certificate_users(const PeerIdentity& identity) {
-  NodeNames nodes = get_node_names();
-  std::erase_if(nodes, [&](const std::string& name) {
-    const PeerIdentity peer = client_->get_handshake_result(name).peer;
-    if (!peer.key_fingerprint.empty())
-      return std::ranges::count(peer.list_chain_fingerprints(), identity.key_fingerprint) == 0;
-    return identity.role != PeerRole::kServer || !identity.has_name(name);
+void ClusterController::update_directory(const DirectoryChange& change, const DirectoryCallback& callback) {
+  send_command(
+      {.request = controller::ChangeDirectory{change}, .needs_every_node = !change.revocations.empty()},
+      callback);
+}
+
+void ClusterController::clear_overrides(const DirectoryCallback& callback) {
+  send_command({.request = controller::ChangeDirectory{.clears_overrides = true}}, callback);
+}
+
+void ClusterController::publish_nodes(const std::vector<ClusterNode>& nodes, const NodeNames& lost_nodes,
+                                      const DirectoryCallback& callback) {
+  send_command({.request = controller::PublishNodes{nodes, lost_nodes}}, callback);
+}
+
+void ClusterController::rebuild_store(const NodeNames& lost_nodes, const DirectoryCallback& callback) {
+  send_command({.request = controller::RebuildStore{lost_nodes}}, callback);
+}
+
+void ClusterController::run_after_change(
+    const DirectoryChange& change, const Callback& callback,
+    const std::function<void(const DirectoryResult&, const Callback&)>& next_step) {
+  update_directory(change, [=, start_time = read_clock()](const DirectoryResult& result) {
+    const OperationResult step{.duration = read_clock() - start_time, .directory_error = result.error};
+    if (!result.error.empty()) return callback(step);
+    next_step(result, include_step(step, callback));
   });
-  if (!nodes.empty()) update_directory(make_mark_change(nodes, true));
-  return nodes;
 }
 
-ClusterController::NodeNames ClusterController::list_outdated_nodes() const {
-  NodeNames nodes = get_node_names();
-  std::erase_if(nodes, [this](const std::string& name) {
-    const Connected handshake = client_->get_handshake_result(name);
-    return handshake.peer.key_fingerprint.empty() || !is_earlier_release(handshake);
-  });
-  return nodes;
-}
-
-void ClusterController::repeat_unsaved_marks(const NodeNames& nodes, const DirectoryChange& change,
-                                             const std::shared_ptr<const DrainProgress>& progress) {
-  for (const std::string& name : nodes) {
-    DirectoryChange node_change = change;
-    if (!progress->are_requests_sent) node_change.drain_marks.erase(name);
-    send_change(name, node_change);
-  }
-  if (!uses_etcd_) return;
-  loop_.add_timer(read_clock() + PendingChanges::kUnsavedChangeLifetime / 3,
-                  [=, this, client = std::weak_ptr{client_}] {
-                    if (!client.expired() && !progress->are_marks_saved)
-                      repeat_unsaved_marks(nodes, change, progress);
-                  });
-}
-
-// A node that saw its own mark first would drain without `policy`, so the marks are saved only after every
-// node has the request. Until then each node needs the others' marks, or it would choose them as targets.
 void ClusterController::drain_nodes(const NodeNames& nodes, const MovePolicy& policy,
                                     const Callback& callback, bool keeps_logs, bool waits_for_resumes) {
   check_nodes(nodes);
   check_nodes(policy.targets, NodeRole::kGateway);
-  // A node with a keep-logs mark is drained without a copy, so the store must not have one during this drain.
+  const DrainRequest request{
+      .policy = policy, .awaits_drain_mark = true, .waits_for_resumes = waits_for_resumes};
+  // A node with a keep-logs mark is drained without a copy, so it must lose that mark before the request.
   DirectoryChange removals;
   for (const std::string& name : nodes) {
     if (!keeps_logs && directory_.has_drain_mark(make_keep_logs_mark(name)))
       removals.drain_marks[make_keep_logs_mark(name)] = false;
   }
-  if (!removals.drain_marks.empty()) update_directory(removals);
-  const DirectoryChange change = make_mark_change(nodes, true, keeps_logs);
-  const auto progress = std::make_shared<DrainProgress>();
-  repeat_unsaved_marks(nodes, change, progress);
-  const auto save_marks = [this, change, progress] {
-    progress->are_marks_saved = true;
-    update_directory(change);
+  if (removals.drain_marks.empty()) return start_drain(nodes, request, keeps_logs, callback);
+  run_after_change(removals, callback, [=, this](const DirectoryResult&, const Callback& next_callback) {
+    start_drain(nodes, request, keeps_logs, next_callback);
+  });
+}
+
+// A node that saw its mark first would drain without the policy, so the nodes get the request first. One
+// commit then starts them all, and none chooses another as its target.
+void ClusterController::start_drain(const NodeNames& nodes, const DrainRequest& request, bool keeps_logs,
+                                    const Callback& callback) {
+  struct Drain {
+    OperationResult result;
+    std::string directory_error;
+    int pending_step_count = 2;
+  };
+  const auto drain = std::make_shared<Drain>();
+  const auto finish_step = [drain, callback = keeps_logs ? callback : require_copied_logs(callback)] {
+    if (--drain->pending_step_count > 0) return;
+    drain->result.directory_error = drain->directory_error;
+    callback(drain->result);
+  };
+  const auto handle_commit = [=, this](const DirectoryResult& result) {
+    drain->directory_error = result.error;
+    for (const std::string& name : result.error.empty() ? NodeNames{} : nodes) client_->disconnect_node(name);
+    finish_step();
   };
   send_paced_request(
-      nodes, DrainRequest{.policy = policy, .sets_drain_mark = true, .waits_for_resumes = waits_for_resumes},
-      StatusRequest{}, keeps_logs ? callback : require_copied_logs(callback), save_marks,
-      [progress] { progress->are_requests_sent = true; });
+      nodes, request, StatusRequest{},
+      [=](const OperationResult& result) {
+        drain->result = result;
+        finish_step();
+      },
+      [=, this] { update_directory(make_mark_change(nodes, true, keeps_logs), handle_commit); });
 }
 
 void ClusterController::undrain_nodes(const NodeNames& nodes, const MovePolicy& policy,
                                       const Callback& callback) {
   check_nodes(nodes);
   check_nodes(policy.targets, NodeRole::kGateway);
-  update_directory(make_mark_change(nodes, false));
-  send_request(nodes, UndrainRequest{}, [=, this](const OperationResult& result) {
+  const auto move_accounts_back = [=, this](const Callback& last_callback, const OperationResult& result) {
     RebalanceRequest request{.policy = policy};
     if (policy.targets.empty()) {
       std::ranges::copy_if(nodes, std::back_inserter(request.policy.targets), [&](const std::string& name) {
         return directory_.find_node(name)->role == NodeRole::kGateway && !result.failures.contains(name);
       });
     }
-    if (request.policy.targets.empty()) return callback(result);
-    rebalance_connections(request, include_step(result, callback));
-  });
+    if (request.policy.targets.empty()) return last_callback(result);
+    rebalance_connections(request, include_step(result, last_callback));
+  };
+  run_after_change(make_mark_change(nodes, false), callback,
+                   [=, this](const DirectoryResult&, const Callback& next_callback) {
+                     send_request(nodes, UndrainRequest{},
+                                  std::bind_front(move_accounts_back, next_callback));
+                   });
 }
 
 void ClusterController::move_connections(const NodeNames& nodes, const MoveRequest& request,
@@ -430,11 +373,17 @@ void ClusterController::move_connections(const NodeNames& nodes, const MoveReque
 void ClusterController::move_account(const std::string& account, const std::string& gateway, Duration timeout,
                                      const Callback& callback) {
   check_nodes({gateway}, NodeRole::kGateway);
-  update_directory({.overrides = {{escape_account(account), gateway}}});
-  NodeNames sources = get_node_names(NodeRole::kGateway);
-  std::erase(sources, gateway);
-  move_connections(sources, {.accounts = {account}, .policy = {.targets = {gateway}, .timeout = timeout}},
-                   callback);
+  const auto move_sessions = [=, this](const DirectoryResult& result, const Callback& next_callback) {
+    NodeNames sources = result.affected_nodes;
+    sources.insert(sources.end(), result.unconfirmed_nodes.begin(), result.unconfirmed_nodes.end());
+    std::erase_if(sources, [&](const std::string& name) {
+      const ClusterNode* node = directory_.find_node(name);
+      return name == gateway || node == nullptr || node->role != NodeRole::kGateway;
+    });
+    move_connections(sources, {.accounts = {account}, .policy = {.targets = {gateway}, .timeout = timeout}},
+                     next_callback);
+  };
+  run_after_change({.overrides = {{escape_account(account), gateway}}}, callback, move_sessions);
 }
 
 void ClusterController::rebalance_connections(const RebalanceRequest& request, const Callback& callback) {
@@ -445,24 +394,10 @@ void ClusterController::rebalance_connections(const RebalanceRequest& request, c
 void ClusterController::disconnect_node(const std::string& name) { client_->disconnect_node(name); }
 
 void ClusterController::close_connections() {
-  while (client_->count_pending_requests() > pending_report_count_) loop_.run_once(kNever);
+  while (client_->has_pending_requests() || pending_command_count_ > 0) loop_.run_once(kNever);
   for (const std::string& name : get_node_names()) client_->disconnect_node(name);
+  watcher_->close_links();
   loop_.run_once(read_clock());
-}
-
-void publish_members(const ClusterConfig& cluster) {
-  if (!cluster.etcd) {
-    throw_invalid_input("{} has no [etcd] table; the nodes read the membership from that file",
-                        cluster.path.string());
-  }
-  EtcdStore store{*cluster.etcd, {}};
-  const DirectoryState state = store.load_state();
-  DirectoryChange change;
-  for (const std::string& entry : query_revocations(cluster)) {
-    if (!state.revocations.contains(entry)) change.revocations[entry] = true;
-  }
-  if (!change.revocations.empty()) store.save_change(change);
-  store.save_members(cluster.nodes);
 }
 
 }  // namespace hst

@@ -36,12 +36,20 @@ Path get_status_secret_path(const ClusterConfig& cluster, std::string_view name)
 PeerIdentity get_operator_identity() { return {PeerRole::kClient, std::string{kOperatorName}}; }
 PeerIdentity get_consumer_identity() { return {PeerRole::kClient, std::string{kConsumerName}}; }
 
+std::vector<std::string> list_server_names(const ClusterConfig& cluster) {
+  std::vector<std::string> names;
+  for (const std::vector<ClusterNode>* servers : {&cluster.nodes, &cluster.controllers}) {
+    for (const ClusterNode& server : *servers) names.push_back(server.name);
+  }
+  return names;
+}
+
 std::vector<PeerIdentity> list_identities(const ClusterConfig& cluster) {
   std::vector<PeerIdentity> identities{get_operator_identity()};
   // A cluster works without it, so a machine that cannot issue it does not fail.
   if (exists(cluster.credentials_directory / kAuthorityKeyFile))
     identities.push_back(get_consumer_identity());
-  for (const ClusterNode& node : cluster.nodes) identities.push_back({PeerRole::kServer, node.name});
+  for (const std::string& name : list_server_names(cluster)) identities.push_back({PeerRole::kServer, name});
   return identities;
 }
 
@@ -131,13 +139,17 @@ std::shared_ptr<const Credentials> load_credentials(const ClusterConfig& cluster
 
 }  // namespace
 
+bool has_credentials(const ClusterConfig& cluster) {
+  return exists(cluster.credentials_directory / kAuthorityCertificateFile);
+}
+
 void create_missing_credentials(const ClusterConfig& cluster, Duration validity) {
   create_missing_authority(cluster.credentials_directory);
   for (const PeerIdentity& identity : list_identities(cluster)) {
     if (!exists(get_identity_path(cluster, identity))) write_identity(cluster, identity, validity);
   }
-  for (const ClusterNode& node : cluster.nodes) {
-    const Path path = get_status_secret_path(cluster, node.name);
+  for (const std::string& name : list_server_names(cluster)) {
+    const Path path = get_status_secret_path(cluster, name);
     if (!exists(path)) write_secrets(path, {generate_secret()});
   }
   const Path token_keys_path = cluster.credentials_directory / kTokenKeysFile;
@@ -167,9 +179,9 @@ std::shared_ptr<const Credentials> load_node_credentials(const ClusterConfig& cl
                                                      get_identity_path(cluster, expected).string(), name));
   }
   // A peer attributes a link to the first member that the certificate names.
+  const std::vector<std::string> server_names = list_server_names(cluster);
   for (const std::string& other_name : credentials->get_identity().get_names()) {
-    if (other_name == name || std::ranges::count(cluster.nodes, other_name, &ClusterNode::name) == 0)
-      continue;
+    if (other_name == name || std::ranges::count(server_names, other_name) == 0) continue;
     throw Error(ErrorKind::kCredentials,
                 fmt::format("{}: the certificate of {:?} also names the node {:?}; issue one for each node",
                             get_identity_path(cluster, expected).string(), name, other_name));

@@ -49,15 +49,6 @@ std::string read_node_name(const TomlValue& value) {
   return name;
 }
 
-// A name that does not resolve makes one node unreachable for a time, and not the file invalid.
-std::vector<SocketAddress> try_resolve_addresses(const std::string& text) try {
-  return resolve_addresses(text);
-} catch (const Error& error) {
-  if (error.get_kind() != ErrorKind::kSystem) throw;
-  log_warning("a node's address is unknown", {{"error", error.what()}});
-  return {};
-}
-
 void read_address(const TomlValue& value, AddressKind kind, ClusterNode& node) {
   std::vector<SocketAddress> addresses = value.parse_with(try_resolve_addresses);
   if (!addresses.empty() && addresses.front().port == 0) value.fail("the port must not be 0");
@@ -72,11 +63,6 @@ void copy_control_address(AddressKind kind, ClusterNode& node) {
   const auto entry = node.named_addresses.find(AddressKind::kControl);
   if (entry == node.named_addresses.end()) return node.set_address(kind, node.control_address);
   node.set_named_address(kind, entry->second);
-}
-
-std::string format_address(const ClusterNode& node, AddressKind kind) {
-  const auto entry = node.named_addresses.find(kind);
-  return entry == node.named_addresses.end() ? to_string(node.get_address(kind)) : entry->second.text;
 }
 
 ClusterNode read_node(const TomlValue& table, const Path& base_directory) {
@@ -98,6 +84,32 @@ ClusterNode read_node(const TomlValue& table, const Path& base_directory) {
   node.log_directory =
       read_path(table, "log_directory", base_directory, get_default_log_directory(node.name));
   return node;
+}
+
+void read_controller(const TomlValue& table, ClusterConfig& cluster) {
+  ClusterNode controller{.name = read_node_name(table.get("name"))};
+  read_address(table.get("address"), AddressKind::kControl, controller);
+  copy_control_address(AddressKind::kListen, controller);
+  if (const auto value = table.find("listen_address")) {
+    controller.named_addresses.erase(AddressKind::kListen);
+    read_address(*value, AddressKind::kListen, controller);
+  }
+  controller.log_directory = read_path(table, "data_directory", cluster.path.parent_path(),
+                                       get_default_log_directory(controller.name));
+  const std::string address = controller.format_address(AddressKind::kControl);
+  for (const std::vector<ClusterNode>* others : {&cluster.nodes, &cluster.controllers}) {
+    for (const ClusterNode& other : *others) {
+      if (other.name == controller.name)
+        table.get("name").fail(fmt::format("duplicate name {:?}", other.name));
+      for (const AddressKind kind : {AddressKind::kControl, AddressKind::kPublic, AddressKind::kPeer}) {
+        if (other.format_address(kind) == address)
+          table.fail(fmt::format("{} is already an address of {}", address, other.name));
+      }
+    }
+  }
+  if (!cluster.controllers.empty() && !cluster.etcd)
+    table.fail("several controllers need a shared store; add an [etcd] table, or keep one controller");
+  cluster.controllers.push_back(std::move(controller));
 }
 
 EtcdConfig read_etcd_config(const TomlValue& table, const Path& base_directory) {
@@ -135,16 +147,37 @@ ClusterConfig read_cluster(const TomlValue& root, const Path& path) {
                                      ? application->delegate_keys()
                                      : TomlValue::parse_text("[application]", path).get("application");
   cluster.nodes = read_cluster_nodes(root, base_directory);
+  if (const auto tables = root.find("controllers")) {
+    for (const TomlValue& table : tables->as_array()) read_controller(table, cluster);
+  }
   root.reject_unknown_keys();
   return cluster;
 }
 
+std::string format_controller(const ClusterNode& controller) {
+  const std::string address = controller.format_address(AddressKind::kControl);
+  std::string text = fmt::format("\n[[controllers]]\nname = {}\naddress = {}\n", quote_toml(controller.name),
+                                 quote_toml(address));
+  if (const std::string listen_address = controller.format_address(AddressKind::kListen);
+      listen_address != address)
+    text += fmt::format("listen_address = {}\n", quote_toml(listen_address));
+  if (controller.log_directory != get_default_log_directory(controller.name))
+    text += fmt::format("data_directory = {}\n", quote_toml(controller.log_directory.string()));
+  return text;
+}
+
+ClusterConfig save_cluster_text(const Path& path, const std::string& text, unsigned mode = kPublicFileMode) {
+  ClusterConfig cluster = read_cluster(TomlValue::parse_text(text, path), path);
+  write_file_atomically(path, text, mode);
+  return cluster;
+}
+
 std::string format_node(const ClusterNode& node) {
-  const std::string control_address = format_address(node, AddressKind::kControl);
+  const std::string control_address = node.format_address(AddressKind::kControl);
   std::string text = fmt::format("\n[[nodes]]\nname = {}\nrole = \"{}\"\naddress = {}\n",
                                  quote_toml(node.name), to_string(node.role), quote_toml(control_address));
   for (const auto& [kind, key] : kOptionalAddressKeys) {
-    const std::string address = format_address(node, kind);
+    const std::string address = node.format_address(kind);
     const bool is_default =
         kind == AddressKind::kMetrics ? !node.metrics_address : address == control_address;
     if (!is_default) text += fmt::format("{} = {}\n", key, quote_toml(address));
@@ -160,6 +193,33 @@ std::string format_node(const ClusterNode& node) {
 }
 
 }  // namespace
+
+// A name that does not resolve makes one node unreachable for a time, and not the file invalid.
+std::vector<SocketAddress> try_resolve_addresses(const std::string& text) try {
+  return resolve_addresses(text);
+} catch (const Error& error) {
+  if (error.get_kind() != ErrorKind::kSystem) throw;
+  log_warning("a node's address is unknown", {{"error", error.what()}});
+  return {};
+}
+
+const std::vector<ClusterNode>& ClusterConfig::require_controllers() const {
+  if (!controllers.empty()) return controllers;
+  throw_invalid_input(
+      "{} has no [[controllers]] table; run \"hst init --directory {}\" to add controller-0, copy the "
+      "cluster "
+      "file and the credentials to every machine, and start \"hst controller\" with the nodes",
+      path.string(), path.parent_path().string());
+}
+
+std::size_t ClusterConfig::get_controller_index(std::string_view name) const {
+  std::vector<std::string> names;
+  for (const ClusterNode& controller : require_controllers()) {
+    if (controller.name == name) return names.size();
+    names.push_back(controller.name);
+  }
+  throw_invalid_input("unknown controller {:?} in {}{}", name, path.string(), suggest_name(name, names));
+}
 
 const ClusterNode& ClusterConfig::get_node(std::string_view name) const {
   const auto match = std::ranges::find(nodes, name, &ClusterNode::name);
@@ -189,14 +249,27 @@ ClusterNode make_cluster_node(NodeRole role, std::size_t index, const SocketAddr
           .log_directory = get_default_log_directory(name)};
 }
 
+ClusterNode make_cluster_controller(std::size_t index, const SocketAddress& address) {
+  const std::string name = fmt::format("controller-{}", index);
+  return {.name = name,
+          .listen_address = address,
+          .control_address = address,
+          .log_directory = get_default_log_directory(name)};
+}
+
 ClusterConfig write_cluster_file(const Path& path, const std::vector<ClusterNode>& nodes,
-                                 std::string_view settings_toml, const Path& credentials_directory) {
-  const std::string text =
+                                 std::string_view settings_toml, const Path& credentials_directory,
+                                 const std::vector<ClusterNode>& controllers) {
+  std::string text =
       fmt::format("credentials_directory = {}\n\n[node]\n{}{}", quote_toml(credentials_directory.string()),
                   settings_toml, format_cluster_nodes(nodes));
-  ClusterConfig cluster = read_cluster(TomlValue::parse_text(text, path), path);
-  write_file_atomically(path, text);
-  return cluster;
+  for (const ClusterNode& controller : controllers) text += format_controller(controller);
+  return save_cluster_text(path, text);
+}
+
+ClusterConfig add_cluster_controller(const Path& path, const ClusterNode& controller) {
+  return save_cluster_text(path, read_file(path) + format_controller(controller),
+                           static_cast<unsigned>(status(path).permissions()));
 }
 
 std::string format_cluster_nodes(const std::vector<ClusterNode>& nodes) {
@@ -214,7 +287,7 @@ std::vector<ClusterNode> read_cluster_nodes(const TomlValue& root, const Path& b
     if (!names.insert(node.name).second)
       table.get("name").fail(fmt::format("duplicate node name {:?}", node.name));
     for (const AddressKind kind : {AddressKind::kControl, AddressKind::kPublic, AddressKind::kPeer}) {
-      const std::string address = format_address(node, kind);
+      const std::string address = node.format_address(kind);
       const std::string& owner = name_by_address.try_emplace(address, node.name).first->second;
       if (owner != node.name) table.fail(fmt::format("{} is already an address of {}", address, owner));
     }

@@ -22,8 +22,8 @@ EndpointConfig make_operator_endpoint_config(const ClusterConfig& cluster,
           .final_offset_timeout = std::chrono::milliseconds{1}};
 }
 
-SocketConfig make_operator_socket_config(const ClusterConfig& cluster) {
-  const bool is_ipv4 = std::ranges::all_of(cluster.nodes, [](const ClusterNode& node) {
+SocketConfig make_client_socket_config(const std::vector<ClusterNode>& servers) {
+  const bool is_ipv4 = std::ranges::all_of(servers, [](const ClusterNode& node) {
     return node.control_address.is_ipv4() && node.named_addresses.empty();
   });
   return {.bind_address = parse_address(is_ipv4 ? "0.0.0.0:0" : "[::]:0")};
@@ -35,14 +35,10 @@ bool is_last_reply(const ControlReply::Body& reply) {
 }
 
 ControlClient::ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout)
-    : ControlClient(loop, cluster, reply_timeout, load_operator_credentials(cluster)) {}
-
-ControlClient::ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout,
-                             std::shared_ptr<const Credentials> credentials)
     : loop_(loop),
       reply_timeout_(reply_timeout),
-      endpoint_(make_operator_endpoint_config(cluster, std::move(credentials)), read_clock()),
-      driver_(loop, endpoint_, make_operator_socket_config(cluster),
+      endpoint_(make_operator_endpoint_config(cluster, load_operator_credentials(cluster)), read_clock()),
+      driver_(loop, endpoint_, make_client_socket_config(cluster.nodes),
               [this](const Event& event) { handle_event(event); }) {}
 
 ControlClient::~ControlClient() {
@@ -71,9 +67,9 @@ void ControlClient::disconnect_node(const std::string& name) {
     abort_connection(entry->second);
 }
 
-Connected ControlClient::get_handshake_result(const std::string& name) const {
-  const auto entry = handshake_results_.find(name);
-  return entry == handshake_results_.end() ? Connected{} : entry->second;
+PeerIdentity ControlClient::get_identity(const std::string& name) const {
+  const auto entry = identities_.find(name);
+  return entry == identities_.end() ? PeerIdentity{} : entry->second;
 }
 
 void ControlClient::abort_connection(ConnectionHandle handle) {
@@ -83,18 +79,11 @@ void ControlClient::abort_connection(ConnectionHandle handle) {
 }
 
 void ControlClient::handle_event(const Event& event) {
-  // An endpoint with a node's certificate also accepts connections and handoffs.
-  if (!connections_.contains(event.handle)) {
-    const Reason refusal{ReasonCode::kWrongRole, "this port accepts no connection"};
-    if (std::holds_alternative<Accepted>(event.details)) endpoint_.abort(event.handle, refusal);
-    if (std::holds_alternative<HandoffOffered>(event.details))
-      endpoint_.refuse_handoff(event.handle, refusal);
-    return;
-  }
+  if (!connections_.contains(event.handle)) return;
   std::visit(
       Overloaded{[&](const Connected& connected) {
                    ++handshake_count_;
-                   handshake_results_[connections_.at(event.handle).name] = connected;
+                   identities_[connections_.at(event.handle).name] = connected.peer;
                  },
                  [&](const Readable&) { read_replies(event.handle); },
                  [&](const Writable&) { connections_.at(event.handle).channel.flush_output(); },
@@ -119,7 +108,7 @@ void ControlClient::read_replies(ConnectionHandle handle) {
 void ControlClient::handle_close(ConnectionHandle handle, const Closed& closed) {
   abort_connection(handle);
   const NodeConnection& connection = connections_.at(handle);
-  if (closed.handshake_result) handshake_results_[connection.name] = *closed.handshake_result;
+  if (closed.handshake_result) identities_[connection.name] = closed.handshake_result->peer;
   const RequestFailed failure{fmt::format("the connection to {} ended: {}", to_string(connection.address),
                                           closed.reason.empty() ? to_string(closed.cause) : closed.reason)};
   while (!connection.request_ids.empty()) deliver_reply({*connection.request_ids.begin(), failure});

@@ -12,13 +12,11 @@ namespace hst {
 
 EndpointConfig make_operator_endpoint_config(const ClusterConfig& cluster,
                                              std::shared_ptr<const Credentials> credentials);
-SocketConfig make_operator_socket_config(const ClusterConfig& cluster);
+// For a socket that reaches the control addresses of `servers`.
+SocketConfig make_client_socket_config(const std::vector<ClusterNode>& servers);
 
 // Whether no further reply to the same request follows.
 bool is_last_reply(const ControlReply::Body& reply);
-
-// Whether the node runs a release that cannot list its revocations, and ignores that of an authority.
-inline bool is_earlier_release(const Connected& handshake) { return handshake.store_version < 3; }
 
 // Requests to single nodes, over one socket and one connection per node.
 class ControlClient {
@@ -26,23 +24,15 @@ class ControlClient {
   using ReplyCallback = std::function<void(const ControlReply::Body&)>;
 
   ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout);
-  ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout,
-                std::shared_ptr<const Credentials> credentials);
   ~ControlClient();
-
-  void set_credentials(std::shared_ptr<const Credentials> credentials) {
-    endpoint_.set_credentials(std::move(credentials));
-  }
 
   // `callback` receives each reply. A timeout or a lost connection is reported as RequestFailed.
   void send_request(const ClusterNode& node, const ControlRequest::Body& request, ReplyCallback callback);
   // Its requests in progress fail in a later callback of the loop.
   void disconnect_node(const std::string& name);
-  // The result of the last handshake with that node; empty if there was none.
-  Connected get_handshake_result(const std::string& name) const;
-  void clear_handshake_results() { handshake_results_.clear(); }
+  // From the last handshake with that node; empty if there was none.
+  PeerIdentity get_identity(const std::string& name) const;
   bool has_pending_requests() const { return !requests_.empty(); }
-  std::size_t count_pending_requests() const { return requests_.size(); }
 
  private:
   struct NodeConnection {
@@ -73,7 +63,7 @@ class ControlClient {
   std::map<std::string, ConnectionHandle> handle_by_name_;  // The connections that take new requests.
   std::map<ConnectionHandle, NodeConnection> connections_;
   std::map<std::uint64_t, PendingRequest> requests_;
-  std::map<std::string, Connected> handshake_results_;  // By node name.
+  std::map<std::string, PeerIdentity> identities_;  // By node name.
   std::uint64_t last_request_id_ = 0;
   std::uint64_t handshake_count_ = 0;
 };

@@ -2,7 +2,6 @@
 
 #include "cluster/control_client.h"
 #include "cluster/directory_watcher.h"
-#include "cluster/revocation_poller.h"
 #include "hst/cluster_credentials.h"
 #include "hst/feed_client.h"
 #include "hst/server.h"
@@ -24,31 +23,24 @@ class Feed::Implementation {
         cluster_(load_cluster_file(cluster_file)),
         batch_callback_(std::move(batch_callback)),
         endpoint_(make_operator_endpoint_config(cluster_, credentials_), read_clock()),
-        driver_(loop, endpoint_, make_operator_socket_config(cluster_),
+        driver_(loop, endpoint_, make_client_socket_config(cluster_.nodes),
                 [this](const Event& event) { handle_event(event); }),
         client_(endpoint_, options, cluster_.settings.replica_count, std::move(callback)),
-        directory_(loop, cluster_, {}, [this] { update_nodes(); }) {
-    // This machine's copy of the directory file may be stale.
-    if (!cluster_.etcd) {
-      delayed_events_.emplace();
-      revocation_poller_.emplace(loop, cluster_, /*node_name=*/"", directory_, credentials_, [this](bool) {
-        const auto events = std::exchange(delayed_events_, std::nullopt);
-        for (const Event& event : *events) handle_event(event);
-      });
-    }
-    update_nodes();
-  }
+        directory_(loop, cluster_,
+                   {.credentials = credentials_, .change_callback = [this](const DirectoryChange&) {
+                      update_nodes();
+                      return false;
+                    }}) {}
   ~Implementation() { loop_.cancel_timer(timer_); }
 
   const FeedClient& get_client() const { return client_; }
   FeedStatus get_status() const {
-    if (directory_.has_revocation_list()) return client_.get_status();
-    return {.blockers = {"the directory's revocation list is unavailable"}};
+    if (directory_.is_fresh()) return client_.get_status();
+    return {.blockers = {directory_.get_client().describe_delay()}};
   }
 
  private:
   void update_nodes() {
-    if (!directory_.has_revocation_list()) return;
     const Directory& directory = directory_.get_directory();
     std::vector<FeedNode> nodes;
     for (const LogNode& node : list_log_nodes(directory.get_state()))
@@ -60,12 +52,10 @@ class Feed::Implementation {
   }
 
   void handle_event(const Event& event) {
-    if (delayed_events_) return delayed_events_->push_back(event);
     if (const auto* connected = std::get_if<Connected>(&event.details)) {
       identities_[event.handle] = connected->peer;
       abort_if_revoked(event.handle);
     }
-    // The replies of a revoked node can have arrived during the delay.
     if (std::holds_alternative<Readable>(event.details) && is_revoked(event.handle)) return;
     client_.handle_event(event, loop_.get_time());
     schedule_client();
@@ -105,6 +95,7 @@ class Feed::Implementation {
     try {
       credentials_ = load_feed_credentials(cluster_);
       endpoint_.set_credentials(credentials_);
+      directory_.set_credentials(credentials_);
     } catch (const Error& error) {
       log_warning("cannot reload the feed's credentials", {{"error", error.what()}});
     }
@@ -118,8 +109,6 @@ class Feed::Implementation {
   UdpDriver driver_;
   FeedClient client_;
   DirectoryWatcher directory_;
-  std::optional<RevocationPoller> revocation_poller_;
-  std::optional<std::vector<Event>> delayed_events_;     // Until the poller's first result.
   std::map<ConnectionHandle, PeerIdentity> identities_;  // Of the connected nodes.
   std::string last_refusal_;
   TimerId timer_;

@@ -42,8 +42,8 @@ bool MemberAddressFilter::check_known_addresses(const std::vector<ClusterNode>& 
   }
   if (has_known_name && !std::exchange(is_mismatch_logged_, true)) {
     log_warning(
-        "ignoring the addresses in etcd, because no node has the same address there and in the cluster file; "
-        "update that file, or publish it if etcd was restored from another cluster");
+        "ignoring the controller's addresses, because no node has the same address there and in the cluster "
+        "file; update that file, or publish it if the controller was restored from another cluster");
   }
   return !has_known_name;
 }

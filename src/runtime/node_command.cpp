@@ -18,11 +18,17 @@ int run_node(const runtime::NodeOptions& options, const ApplicationFactory& fact
   std::signal(SIGXFSZ, SIG_IGN);  // A file size limit then gives an error message, as a full disk does.
   const auto signals = std::make_shared<SignalPipe>(std::vector{SIGINT, SIGTERM, SIGHUP});
   runtime::NodeConfiguration configuration{options};
-  std::optional<runtime::NodeProcess> node{std::in_place, options, factory, configuration, signals};
-  runtime::notify_readiness();
-  std::cout << "ready" << std::endl;
-  while (!node->run_until_stopped()) node.emplace(options, factory, configuration, signals);
-  return kExitSuccess;
+  const auto report_readiness = [is_reported = std::make_shared<bool>()] {
+    if (std::exchange(*is_reported, true)) return;
+    runtime::notify_readiness();
+    std::cout << "ready" << std::endl;
+  };
+  for (;;) {
+    runtime::NodeProcess node{options, configuration, signals};
+    if (!node.start_server(factory, report_readiness)) return kExitSuccess;
+    report_readiness();
+    if (node.run_until_stopped()) return kExitSuccess;
+  }
 }
 
 // `command_line` is what a user types before the options.
@@ -33,8 +39,8 @@ Command make_server_command(const std::string& name, const std::string& command_
       .name = name,
       .summary = "Run one admission node or gateway",
       .details =
-          "Prints \"ready\" when it listens. SIGTERM moves the connections to other gateways and then "
-          "exits,\n"
+          "It serves once the controller has answered. It then prints \"ready\", or after waiting for 1 s.\n"
+          "SIGTERM moves the connections to other gateways and then exits,\n"
           "with status 1 if it had to close any, or if a log still needs this drained node.\n"
           "SIGINT closes the connections and exits.\n"
           "SIGHUP reloads the certificates and token keys.\n\n"

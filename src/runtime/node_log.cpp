@@ -21,8 +21,10 @@ constexpr std::size_t kMaxUncommittedReplicatedSize = std::size_t{2} << 20;
 constexpr std::uint64_t kReservedSegmentCount = 4;
 constexpr std::uint64_t kReservedCapacityPercent = 5;
 
-// Returns the name of the file that marks the directories of `node`. Its status secret is the one value
-// that survives every rotation of credentials and differs between clusters.
+}  // namespace
+
+// The status secret is the one value that survives every rotation of credentials and differs between
+// clusters.
 std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node,
                              const Secret& status_secret) {
   constexpr std::string_view kPrefix = "owner-";
@@ -64,6 +66,8 @@ std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node
   }
   return expected_name;
 }
+
+namespace {
 
 std::unique_ptr<CommitWorker> try_create_ring_worker(EventLoop& loop, LogFileSystem& file_system,
                                                      LogWorker::Step step) try {

@@ -7,6 +7,11 @@
 
 namespace hst::runtime {
 
+// Throws Error if a node with another `status_secret` or name has written the log_directory of `node`.
+// Returns the name of the file that marks its directories.
+std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node,
+                             const Secret& status_secret);
+
 // The log in a node's log_directory: a DeliveryLog if replica_count is 1, and otherwise a ReplicatedLog.
 class NodeLog {
  public:

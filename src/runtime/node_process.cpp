@@ -19,8 +19,8 @@ namespace {
 
 constexpr Duration kDiskCheckInterval = std::chrono::milliseconds{500};
 constexpr Duration kCertificateCheckInterval = std::chrono::seconds{1};
-// A terminal tries no other admission node while this one keeps its connection.
-constexpr Duration kMaxLogonDelay = std::chrono::seconds{2};
+// A start that takes less logs no wait.
+constexpr Duration kWaitReportInterval = std::chrono::seconds{1};
 // Trimming a large, fragmented heap stalls the loop for milliseconds, so the interval follows its cost.
 constexpr double kHeapTrimCpuShare = 0.0002;
 constexpr Duration kMinHeapTrimInterval = std::chrono::seconds{2};
@@ -52,34 +52,76 @@ NodeConfiguration::NodeConfiguration(const NodeOptions& options)
       credentials(cluster, require_resolved_addresses(cluster.get_node(options.name))),
       status_secret(load_status_secret(cluster, options.name)) {}
 
-NodeProcess::NodeProcess(const NodeOptions& options, const ApplicationFactory& factory,
-                         NodeConfiguration& configuration, std::shared_ptr<SignalPipe> signals)
+NodeProcess::NodeProcess(const NodeOptions& options, NodeConfiguration& configuration,
+                         std::shared_ptr<SignalPipe> signals)
     : signal_watcher_(std::move(signals), loop_, [this](int signal) { handle_signal(signal); }),
+      options_(options),
       configuration_(configuration),
       cluster_(configuration.cluster),
-      self_(cluster_.get_node(options.name)),
-      directory_(
-          loop_, cluster_, self_.log_directory / "directory-view.toml",
-          [this] { server_->set_directory(directory_.get_directory().get_state()); }, &self_) {
+      self_(cluster_.get_node(options.name)) {
+  start_metrics_server();
+  if (std::exchange(configuration_.pending_reload_count, 0) > 0) handle_signal(SIGHUP);
+}
+
+DirectoryWatcher::Config NodeProcess::make_watcher_config() {
+  // The view of another cluster must reach no controller.
+  if (cluster_.settings.is_log_enabled)
+    verify_log_owner(*make_posix_file_system(self_.log_directory), self_, configuration_.status_secret);
+  return {.credentials = credentials_.tls,
+          .node = &self_,
+          .change_callback = std::bind_front(&NodeProcess::apply_directory_change, this)};
+}
+
+std::string NodeProcess::find_start_problem() const {
+  if (has_inherited_directory_) return {};
+  if (!directory_.is_fresh()) return directory_.get_client().describe_delay();
+  const ClusterNode* member = directory_.get_directory().find_node(self_.name);
+  if (member != nullptr && member->role == self_.role) return {};
+  return fmt::format(R"(the directory does not have {} with the role {}; run "hst ctl publish")", self_.name,
+                     to_string(self_.role));
+}
+
+bool NodeProcess::apply_directory_change(const DirectoryChange& change) {
+  if (!server_) return false;
+  if (!std::exchange(has_inherited_directory_, false)) return server_->apply_directory_change(change);
+  server_->set_directory(directory_.get_directory().get_state());
+  return true;
+}
+
+bool NodeProcess::start_server(const ApplicationFactory& factory,
+                               const std::function<void()>& wait_callback) {
+  TimePoint report_time = read_clock() + kWaitReportInterval;
+  for (std::string problem, logged_problem; !(problem = find_start_problem()).empty();
+       loop_.run_once(report_time)) {
+    if (is_stopping_) return false;
+    if (read_clock() < report_time) continue;
+    report_time = read_clock() + kWaitReportInterval;
+    if (std::exchange(logged_problem, problem) != problem)
+      log_info("waiting for the directory", {{"reason", problem}});
+    wait_callback();
+  }
+  if (is_stopping_) return false;
+  DirectoryState directory = has_inherited_directory_ ? *std::move(configuration_.directory)
+                                                      : directory_.get_directory().get_state();
   application_ = factory(*this);
   if (!application_) throw_invalid_input("the ApplicationFactory returned null");
   cluster_.application_settings.reject_unknown_keys();
   if (cluster_.settings.is_log_enabled) {
-    auto file_system = make_posix_file_system(self_.log_directory, options.log_archive_directory);
+    auto file_system = make_posix_file_system(self_.log_directory, options_.log_archive_directory);
     for (const FileSystemWrapper& wrapper : file_system_wrappers_)
       file_system = wrapper(std::move(file_system));
-    log_.emplace(loop_, cluster_.settings, self_, configuration_.status_secret,
-                 directory_.get_directory().get_state(), std::move(file_system));
+    log_.emplace(loop_, cluster_.settings, self_, configuration_.status_secret, directory,
+                 std::move(file_system));
   }
-  server_.emplace(make_server_config(options), *application_);
+  server_.emplace(make_server_config(std::move(directory)), *application_);
   bind_sockets();
   loop_.add_batch_callback([this] { server_->run_due_work(); });
   log_info("node started", {{"role", to_string(self_.role)}, {"address", to_string(self_.listen_address)}});
+  return true;
 }
 
 bool NodeProcess::run_until_stopped() try {
   loop_.add_timer(read_clock() + kMinHeapTrimInterval, [this] { trim_heap(); }, "trim_heap");
-  if (std::exchange(configuration_.pending_reload_count, 0) > 0) handle_signal(SIGHUP);
   check_certificate();
   if (log_) check_disk_space();
   while (!server_->get_shutdown_result()) loop_.run_once(server_->get_next_deadline());
@@ -103,17 +145,9 @@ bool NodeProcess::run_until_stopped() try {
   if (!log_ || !log_->needs_restart() || is_stopping_) throw;
   log_error("the log cannot continue; dropping all connections and starting a new one",
             {{"reason", error.what()}});
-  if (server_) server_->abandon_sessions();
-  save_members();
+  server_->abandon_sessions();
+  configuration_.directory = server_->get_directory().get_state();
   return false;
-}
-
-void NodeProcess::save_members() {
-  std::vector<ClusterNode>& nodes = configuration_.cluster.nodes =
-      directory_.get_directory().get_state().members;
-  // Only the cluster file's entry has this node's local settings.
-  const auto entry = std::ranges::find(nodes, self_.name, &ClusterNode::name);
-  (entry == nodes.end() ? nodes.emplace_back() : *entry) = self_;
 }
 
 SocketStatistics NodeProcess::get_socket_statistics() const {
@@ -135,38 +169,25 @@ void NodeProcess::check_factory_is_running(std::string_view function_name) const
     throw_invalid_input("Runtime::{}() was called after the ApplicationFactory", function_name);
 }
 
-ServerConfig NodeProcess::make_server_config(const NodeOptions& options) {
+ServerConfig NodeProcess::make_server_config(DirectoryState directory) {
   // Until its first iteration, the loop's time precedes the recovery of the log.
   ServerConfig config{
       .name = self_.name,
-      .directory = directory_.get_directory().get_state(),
+      .directory = std::move(directory),
       .settings = cluster_.settings.server,
       .endpoint = cluster_.settings.endpoint,
       .authenticator = authenticator_ ? authenticator_.get() : &token_authenticator_,
       .clock = [this, start_time = read_clock()] { return std::max(loop_.get_time(), start_time); },
       .handler_clock = read_clock,
-      .directory_change_callback =
-          [this](DirectoryChange change, ServerConfig::SaveCallback callback) {
-            if (change.timestamp == 0)
-              change.timestamp = read_command_timestamp();  // From an earlier release.
-            revocation_poller_->handle_change(change);
-            directory_.apply_change(change, std::move(callback));
-          },
-      .revocation_list_callback =
-          [this](const RevocationsRequest& request, RevocationList& list) {
-            revocation_poller_->amend_list(request, list);
-          },
       .process_id = static_cast<std::uint64_t>(getpid()),
       .poll_stored_orders = [this] { return order_search_.poll_result(); }};
   EndpointConfig& endpoint = config.endpoint;
   endpoint.credentials = credentials_.tls;
   endpoint.handshake_runner = std::bind_front(&HandshakeWorkers::try_run, &handshake_workers_);
-  endpoint.peer_key_filter = [this](const std::string&) {
-    return !revocation_poller_ || !revocation_poller_->refuses_peers();
-  };
   endpoint.status_secret = configuration_.status_secret;
-  if (!options.trace_file.empty()) endpoint.trace_callback = open_trace_file(options.trace_file, self_.name);
-  if (!options.key_log_file.empty()) endpoint.key_log_callback = open_key_log_file(options.key_log_file);
+  if (!options_.trace_file.empty())
+    endpoint.trace_callback = open_trace_file(options_.trace_file, self_.name);
+  if (!options_.key_log_file.empty()) endpoint.key_log_callback = open_key_log_file(options_.key_log_file);
   if (log_) log_->configure_server(config);
   return config;
 }
@@ -179,44 +200,22 @@ void NodeProcess::bind_sockets() {
       .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen),
       .has_link_socket = log_.has_value()};
   loop_.set_busy_poll_duration(cluster_.settings.busy_poll_duration);
-  driver_.emplace(loop_, server_->get_endpoint(), config, [this](Event& event) { handle_event(event); });
-  revocation_poller_.emplace(loop_, cluster_, self_.name, directory_, credentials_.tls,
-                             std::bind_front(&NodeProcess::handle_revocation_round, this));
+  driver_.emplace(loop_, server_->get_endpoint(), config,
+                  [this](Event& event) { server_->handle_event(event); });
   if (self_.socket_type == SocketType::kXdp) {
     auto sockets = open_xdp_sockets(loop_, config.bind_address, config.buffer_size);
     log_info("AF_XDP sockets opened", {{"queue_count", sockets.size()}});
     for (std::unique_ptr<DatagramSocket>& socket : sockets) driver_->add_socket(std::move(socket));
   }
+}
+
+void NodeProcess::start_metrics_server() {
   if (cluster_.settings.is_metrics_enabled && self_.metrics_address) {
     const auto name = self_.named_addresses.find(AddressKind::kMetrics);
     metrics_server_.emplace(
         loop_, name == self_.named_addresses.end() ? to_string(*self_.metrics_address) : name->second.text,
         [this] { return format_metrics(); }, [this] { return find_unreadiness(); });
   }
-}
-
-void NodeProcess::handle_event(const Event& event) {
-  client_gate_.handle_event(event);
-  const auto* accepted = client_gate_.is_open() ? nullptr : std::get_if<Accepted>(&event.details);
-  if (accepted == nullptr || accepted->peer.role == PeerRole::kServer ||
-      may_read_feed(accepted->peer, cluster_.settings.server))
-    return;
-  loop_.add_timer(read_clock() + kMaxLogonDelay, [this, handle = event.handle] {
-    if (client_gate_.is_open()) return;
-    server_->get_endpoint().abort(
-        handle, {ReasonCode::kStorageUnavailable, "the node waits for the revocation list", kMaxLogonDelay});
-  });
-}
-
-void NodeProcess::handle_revocation_round(bool are_revocations_known) {
-  if (are_revocations_known) {
-    credentials_worker_.post_task([this] { record_start(cluster_, self_.name); });
-    return client_gate_.release_events();
-  }
-  server_->get_endpoint().apply_peer_filter();
-  const std::string_view reason = revocation_poller_->describe_wait();
-  if (std::exchange(client_delay_reason_, reason) == reason) return;
-  log_info("clients wait until another node supplies the revocations", {{"reason", reason}});
 }
 
 void NodeProcess::handle_signal(int signal) {
@@ -229,6 +228,7 @@ void NodeProcess::handle_signal(int signal) {
     });
   }
   is_stopping_ = true;
+  if (!server_) return;
   if (signal == SIGINT) return server_->close_connections();
   must_move_connections_ = true;
   server_->start_shutdown();
@@ -237,7 +237,8 @@ void NodeProcess::handle_signal(int signal) {
 void NodeProcess::reload_credentials() try {
   loop_.post([this, credentials = NodeCredentials{cluster_, self_}] {
     credentials_ = credentials;
-    server_->get_endpoint().set_credentials(credentials_.tls);
+    directory_.set_credentials(credentials_.tls);
+    if (server_) server_->get_endpoint().set_credentials(credentials_.tls);
     log_info("credentials reloaded");
   });
 } catch (const std::exception& error) {
@@ -246,7 +247,10 @@ void NodeProcess::reload_credentials() try {
 
 std::string NodeProcess::format_metrics() {
   PrometheusWriter writer;
-  server_->collect_metrics(writer);
+  if (server_) server_->collect_metrics(writer);
+  writer.write_value("hst_controller_connected",
+                     "1 while the node receives changes from an active controller.",
+                     directory_.get_client().is_subscribed() ? 1 : 0);
   const SocketStatistics socket = get_socket_statistics();
   writer.write_values("hst_dropped_datagrams_total", "Datagrams dropped.", "reason",
                       {{"socket_buffer_full", socket.receive_drops}, {"send_error", socket.send_errors}});
@@ -263,10 +267,10 @@ std::string NodeProcess::format_metrics() {
 
 std::optional<std::string> NodeProcess::find_unreadiness() const {
   if (is_certificate_expired()) return "certificate_expired";
+  if (!server_) return "directory_unknown";
   if (const NodeState state = server_->get_state(); state != NodeState::kServing)
     return std::string{to_string(state)};
   if (!server_->can_commit()) return "no_quorum";
-  if (!client_gate_.is_open()) return "revocations_unknown";
   return std::nullopt;
 }
 

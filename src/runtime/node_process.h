@@ -1,8 +1,6 @@
 #pragma once
 
 #include "cluster/directory_watcher.h"
-#include "cluster/revocation_poller.h"
-#include "runtime/client_gate.h"
 #include "runtime/handshake_workers.h"
 #include "runtime/loop_monitor.h"
 #include "runtime/metrics_server.h"
@@ -23,15 +21,23 @@ struct NodeConfiguration {
   ClusterConfig cluster;
   NodeCredentials credentials;
   Secret status_secret;
+  // That of the previous incarnation. The process has had its fresh read, so it needs no controller to
+  // continue.
+  std::optional<DirectoryState> directory;
   std::size_t pending_reload_count = 0;  // The SIGHUPs whose credentials are not in use or refused yet.
 };
 
 // Connects a Server to sockets, files and signals.
 class NodeProcess final : private Runtime {
  public:
-  // Recovers the log and binds the sockets. Throws Error. It keeps `configuration` current for its successor.
-  NodeProcess(const NodeOptions& options, const ApplicationFactory& factory, NodeConfiguration& configuration,
+  // Throws Error. It keeps `configuration` current for its successor.
+  NodeProcess(const NodeOptions& options, NodeConfiguration& configuration,
               std::shared_ptr<SignalPipe> signals);
+
+  // Waits for the directory, recovers the log and binds the sockets. Returns false if a signal ends the wait.
+  // `wait_callback` runs if the wait lasts, because the controller may need nodes that start after this one.
+  [[nodiscard]] bool start_server(const ApplicationFactory& factory,
+                                  const std::function<void()>& wait_callback);
 
   // Serves until SIGINT, or until the drain after SIGTERM ends. Throws Error if the log fails, if that drain
   // leaves a connection, or if a log still needs this drained node. Returns false if the node needs a new
@@ -49,13 +55,15 @@ class NodeProcess final : private Runtime {
   void wrap_log_file_system(FileSystemWrapper wrapper) override;
 
   void check_factory_is_running(std::string_view function_name) const;
-  ServerConfig make_server_config(const NodeOptions& options);
+  DirectoryWatcher::Config make_watcher_config();
+  // Why the server cannot start yet, or an empty string.
+  std::string find_start_problem() const;
+  bool apply_directory_change(const DirectoryChange& change);
+  ServerConfig make_server_config(DirectoryState directory);
+  void start_metrics_server();
   void bind_sockets();
-  void handle_event(const Event& event);
-  void handle_revocation_round(bool are_revocations_known);
   void handle_signal(int signal);
   void reload_credentials();
-  void save_members();
   std::string format_metrics();
   std::optional<std::string> find_unreadiness() const;
   bool is_certificate_expired() const;
@@ -66,14 +74,14 @@ class NodeProcess final : private Runtime {
   EventLoop loop_;
   LoopMonitor loop_monitor_{loop_};
   SignalWatcher signal_watcher_;
+  const NodeOptions& options_;
   NodeConfiguration& configuration_;
   const ClusterConfig cluster_;
   const ClusterNode& self_;
   NodeCredentials& credentials_ = configuration_.credentials;
   TokenAuthenticator token_authenticator_{credentials_};
-  DirectoryWatcher directory_;
-  ClientGate client_gate_{[this](const Event& event) { server_->handle_event(event); }};
-  std::optional<RevocationPoller> revocation_poller_;
+  DirectoryWatcher directory_{loop_, cluster_, make_watcher_config()};
+  bool has_inherited_directory_ = configuration_.directory.has_value();  // Until `directory_` is fresh.
   std::unique_ptr<Application> application_;
   std::unique_ptr<Authenticator> authenticator_;
   std::vector<FileSystemWrapper> file_system_wrappers_;
@@ -86,7 +94,6 @@ class NodeProcess final : private Runtime {
   double trim_cpu_seconds_ = 0;  // Of the last trim_heap().
   bool is_disk_space_low_ = false;
   bool is_expiry_logged_ = false;
-  std::string client_delay_reason_;  // The last one in the log.
   bool is_stopping_ = false;
   bool must_move_connections_ = false;  // After SIGTERM.
   BackgroundWorker credentials_worker_;

@@ -151,6 +151,13 @@ void AccountKeeper::handle_directory_change() {
   }
 }
 
+void AccountKeeper::handle_override_change(const std::string& account) {
+  const auto entry = accounts_.find(account);
+  if (entry == accounts_.end()) return;
+  checks_.erase({std::exchange(entry->second.check_time, kNever), account});
+  queue_check(entry, {});
+}
+
 void AccountKeeper::destroy_accounts() {
   is_stopped_ = true;
   for (auto& [account, entry] : accounts_) {

@@ -53,6 +53,7 @@ class AccountKeeper {
   // Appends the changes that were made outside the sessions' turns to the open batch.
   void record_changed_accounts();
   void handle_directory_change();
+  void handle_override_change(const std::string& account);
   // No later change would commit, so the application gets no account from now on.
   void destroy_accounts();
 

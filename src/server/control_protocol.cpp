@@ -1,23 +1,7 @@
 #include <algorithm>
-#include <nlohmann/json.hpp>
 
 #include "hst/control.h"
-#include "support/errors.h"
-
-constexpr std::chrono::days kMaxDuration{365};
-
-// Nanoseconds.
-template <>
-struct nlohmann::adl_serializer<hst::Duration> {
-  static void to_json(json& value, hst::Duration duration) { value = duration.count(); }
-  static void from_json(const json& value, hst::Duration& duration) {
-    duration = hst::Duration{value.is_number_integer() ? value.get<std::int64_t>() : -1};
-    if (duration < hst::Duration::zero() || duration > kMaxDuration) {
-      hst::throw_invalid_input("a duration must be from 0 to {}d, found {}ns", kMaxDuration.count(),
-                               value.dump());
-    }
-  }
-};
+#include "server/json_codec.h"
 
 template <typename Tag>
 struct nlohmann::adl_serializer<hst::StrongInteger<Tag>> {
@@ -27,28 +11,14 @@ struct nlohmann::adl_serializer<hst::StrongInteger<Tag>> {
   }
 };
 
-template <>
-struct nlohmann::adl_serializer<std::optional<std::string>> {
-  static void to_json(json& value, const std::optional<std::string>& text) {
-    value = text ? json(*text) : json();
-  }
-  static void from_json(const json& value, std::optional<std::string>& text) {
-    text = value.is_null() ? std::nullopt : std::optional{value.get<std::string>()};
-  }
-};
-
 namespace hst {
 
 // Absent fields keep their defaults and unknown fields are ignored, so that versions can differ by a field.
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides, revocations,
-                                                revision, timestamp)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MovePolicy, targets, rate, duration, timeout, avoided_target)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainRequest, policy, sets_drain_mark, waits_for_resumes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainRequest, policy, awaits_drain_mark, waits_for_resumes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveRequest, accounts, policy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RebalanceRequest, is_dry_run, policy)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UpdateDirectoryRequest, change)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusRequest, account_prefix, account_limit, queried_log,
-                                                lists_key_revocations, lists_directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusRequest, account_prefix, account_limit, queried_log)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocateRequest, account)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApplicationRequest, text)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ApplicationReply, text)
@@ -65,19 +35,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicationStatus, log, generati
                                                 failure_domain_count, copy_holders, account_blockers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FeedConsumerStatus, name, is_connected, lag)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, pid, state, connection_count, order_rate,
-                                                busiest_accounts, replication, queried_generation,
-                                                key_revocations, consumers, retained_duration, directory,
-                                                supports_directory_listing)
+                                                busiest_accounts, replication, queried_generation, consumers,
+                                                retained_duration)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocatedConnection, id, epoch, client_address, rtt, loss_rate)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PastAttempt, connection, source, target, outcome, reason,
                                                 wait_duration, prepare_duration, freeze_duration, age)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DisconnectRequest, account)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Disconnected, connection_count)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RevocationsRequest, lists_directory, override_digest)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(OverrideVersion, gateway, timestamp)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RevisionRange, begin, end)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RevocationList, entries, is_complete, directory, is_applied,
-                                                override_versions, lifted_entries, timestamps)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AccountLocation, connections, attempts, owns_state)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(UnmovedConnection, id, account, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveProgress, is_finished, selected_count, moved_count,
@@ -87,22 +51,19 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveProgress, is_finished, selec
 namespace {
 
 using Json = nlohmann::json;
-using TypeNames = std::span<const std::string_view>;
 
 // In the order of the variants' alternatives.
-constexpr std::string_view kRequestTypes[] = {
-    "status",           "locate",  "drain",       "undrain",    "move",       "rebalance",
-    "update_directory", "recover", "application", "disconnect", "revocations"};
-constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",       "status",
-                                            "location",     "progress",     "application",
-                                            "recovered",    "disconnected", "revocations"};
+constexpr std::string_view kRequestTypes[] = {"status",    "locate",  "drain",       "undrain",   "move",
+                                              "rebalance", "recover", "application", "disconnect"};
+constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",      "status",    "location",
+                                            "progress",     "application", "recovered", "disconnected"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<ControlRequest::Body>);
 static_assert(std::size(kReplyTypes) == std::variant_size_v<ControlReply::Body>);
 
 constexpr double kMinRate = 1e-6;
 constexpr double kMaxRate = 1e9;
 
-// Applies escape_account() or unescape_account(). A DirectoryChange has escaped names already.
+// Applies escape_account() or unescape_account().
 template <typename Body>
 Body convert_accounts(Body body, std::string (*convert_account)(std::string_view)) {
   if constexpr (requires { body.account; }) body.account = convert_account(body.account);
@@ -124,38 +85,20 @@ std::string encode_message(const Message& message, TypeNames type_names) {
       message.body);
   object["id"] = message.id;
   object["type"] = type_names[message.body.index()];
-  return object.dump(-1, ' ', false, Json::error_handler_t::replace);
-}
-
-template <typename Variant, std::size_t... Indexes>
-Variant make_alternative(std::size_t index, std::index_sequence<Indexes...>) {
-  return std::array{Variant{std::in_place_index<Indexes>}...}[index];
+  return format_json_line(object);
 }
 
 template <typename Message>
-Message decode_message(std::string_view line, TypeNames type_names) try {
-  using Variant = typename Message::Body;
-  // Copying and printing a value are recursive.
-  constexpr int kMaxNestingDepth = 32;
-  const Json object = Json::parse(line, [](int depth, Json::parse_event_t, const Json&) {
-    if (depth > kMaxNestingDepth)
-      throw_invalid_input("a control message is nested more than {} levels deep", int{kMaxNestingDepth});
-    return true;
+Message decode_message(std::string_view line, TypeNames type_names) {
+  return decode_json_line(line, [&](const Json& object) {
+    auto message_body = make_named_alternative<typename Message::Body>(object, type_names);
+    std::visit(
+        [&]<typename Body>(Body& body) {
+          if constexpr (!std::is_empty_v<Body>) body = convert_accounts(object.get<Body>(), unescape_account);
+        },
+        message_body);
+    return Message{object.at("id").get<std::uint64_t>(), std::move(message_body)};
   });
-  const auto type_name = object.at("type").get<std::string>();
-  const auto type = std::ranges::find(type_names, type_name);
-  if (type == type_names.end()) throw_invalid_input("unknown control message type {:.100?}", type_name);
-  Message message{object.at("id").get<std::uint64_t>(),
-                  make_alternative<Variant>(type - type_names.begin(),
-                                            std::make_index_sequence<std::variant_size_v<Variant>>{})};
-  std::visit(
-      [&]<typename Body>(Body& body) {
-        if constexpr (!std::is_empty_v<Body>) body = convert_accounts(object.get<Body>(), unescape_account);
-      },
-      message.body);
-  return message;
-} catch (const Json::exception& error) {
-  throw_invalid_input("malformed control message: {:.200}", error.what());
 }
 
 template <typename Number>
@@ -187,8 +130,8 @@ std::string_view to_string(NodeState state) {
 
 void check_move_policy(const MovePolicy& policy) {
   if (policy.rate != 0) check_range("rate", policy.rate, kMinRate, kMaxRate);
-  if (std::max(policy.duration, policy.timeout) > kMaxDuration) {
-    throw_invalid_input("duration and timeout must be at most {}d", kMaxDuration.count());
+  if (std::max(policy.duration, policy.timeout) > kMaxMessageDuration) {
+    throw_invalid_input("duration and timeout must be at most {}d", kMaxMessageDuration.count());
   }
 }
 
@@ -204,11 +147,6 @@ bool is_operator(const PeerIdentity& peer, const ServerSettings& settings) {
   return peer.role == PeerRole::kClient &&
          std::ranges::any_of(settings.operators,
                              [&](const std::string& name) { return peer.has_name(name); });
-}
-
-bool is_member(const PeerIdentity& peer, const Directory& directory) {
-  const auto is_listed = [&](const std::string& name) { return directory.find_node(name) != nullptr; };
-  return peer.role == PeerRole::kServer && std::ranges::any_of(peer.get_names(), is_listed);
 }
 
 bool may_read_feed(const PeerIdentity& peer, const ServerSettings& settings) {

@@ -16,8 +16,8 @@ namespace hst::server {
 namespace {
 
 constexpr std::size_t kMaxLoggedRequestSize = 512;
-// Bounds how long a hung disk delays hst ctl.
-constexpr Duration kSaveTimeout = std::chrono::seconds{10};
+// Bounds how long a node that does not reach the controller delays a drain.
+constexpr Duration kDrainMarkTimeout = std::chrono::seconds{30};
 // Bounds how long a handoff with a silent party delays an undrain.
 constexpr Duration kUndrainTimeout = std::chrono::seconds{3};
 // Bounds how long a log without a quorum delays a disconnect.
@@ -79,13 +79,6 @@ MoveProgress make_drain_result(const MoveProgress& ended, const MoveProgress& re
   return result;
 }
 
-DirectoryChange describe_directory(const DirectoryState& state) {
-  DirectoryChange change{.overrides = {state.overrides.begin(), state.overrides.end()}};
-  for (const std::string& name : state.drain_marks) change.drain_marks[name] = true;
-  for (const std::string& entry : state.revocations) change.revocations[entry] = true;
-  return change;
-}
-
 // Empty while the node reads its disk.
 std::optional<bool> poll_uncopied_logs(const Context& context, const ServerConfig& config) {
   const bool keeps_logs = context.directory.has_drain_mark(make_keep_logs_mark(context.self.name));
@@ -119,10 +112,12 @@ void ControlService::close_expired_connections(std::chrono::sys_seconds wall_tim
 
 void ControlService::handle_event(const Event& event) {
   const auto entry = channels_.find(event.handle);
-  if (entry == channels_.end() || (feed_ && !is_node(event.handle) && feed_->handle_event(event))) return;
+  if (entry == channels_.end() || (feed_ && feed_->handle_event(event))) return;
   if (std::holds_alternative<Closed>(event.details)) {
     channels_.erase(entry);
     operators_.erase(event.handle);
+    unmarked_drains_.remove_if(
+        [&](const PendingDrain& drain) { return drain.requester.handle == event.handle; });
     return;
   }
   entry->second.flush_output();
@@ -222,16 +217,13 @@ void ControlService::handle_line(ConnectionHandle handle, std::string_view line)
     context_.endpoint.close(handle, error.what());
     return;
   }
-  const bool lists_revocations = std::holds_alternative<RevocationsRequest>(request.body);
   const PeerIdentity& client = operators_.at(handle);
-  if (!lists_revocations && !is_operator(client, context_.settings)) {
+  if (!is_operator(client, context_.settings)) {
     log_warning("control request rejected", {{"reason", "not an operator"}, {"client", client.name}});
-    context_.endpoint.close(
-        handle, {ReasonCode::kUnauthorized, is_node(handle) ? "a node may only list the revocations"
-                                                            : "this certificate may only read the feed"});
+    context_.endpoint.close(handle, {ReasonCode::kUnauthorized, "this certificate may only read the feed"});
     return;
   }
-  const bool is_query = lists_revocations || std::holds_alternative<StatusRequest>(request.body) ||
+  const bool is_query = std::holds_alternative<StatusRequest>(request.body) ||
                         std::holds_alternative<LocateRequest>(request.body);
   if (!is_query || is_log_enabled(LogLevel::kDebug)) {
     // Without the unknown fields of `line`, which could displace the others.
@@ -258,7 +250,14 @@ void ControlService::report_progress() {
     if (!operation->is_finished()) send_reply(requester, operation->get_progress());
   }
   report_drain_progress();
-  if (!moves_.empty() || !drains_.empty()) progress_timer_.set_timeout(kControlProgressInterval);
+  unmarked_drains_.remove_if([this](const PendingDrain& drain) {
+    if (context_.get_time() < drain.deadline) return false;
+    send_reply(drain.requester, RequestFailed{"the controller has not sent the drain mark within " +
+                                              format_duration(kDrainMarkTimeout)});
+    return true;
+  });
+  if (!moves_.empty() || !drains_.empty() || !unmarked_drains_.empty())
+    progress_timer_.set_timeout(kControlProgressInterval);
 }
 
 // A timer sends the reply, so that it follows the request's first reply.
@@ -361,13 +360,6 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Status
     status.consumers = feed_->list_consumers();
     status.retained_duration = feed_->get_retained_duration();
   }
-  status.supports_directory_listing = true;
-  if (request.lists_directory) status.directory = describe_directory(context_.directory.get_state());
-  if (request.lists_key_revocations) {
-    for (const std::string& entry : context_.directory.get_state().revocations) {
-      if (entry.starts_with(make_key_revocation(""))) status.key_revocations.push_back(entry);
-    }
-  }
   return status;
 }
 
@@ -390,22 +382,25 @@ ControlReply::Body ControlService::handle_request(const Requester& requester,
   return poll_disconnect(requester, request.account, result, context_.get_time());
 }
 
-ControlReply::Body ControlService::handle_request(const Requester&, const RevocationsRequest& request) {
-  const auto& entries = context_.directory.get_state().revocations;
-  RevocationList list{.entries = {entries.begin(), entries.end()}, .is_complete = true, .is_applied = true};
-  if (request.lists_directory) list.directory = describe_directory(context_.directory.get_state());
-  if (config_.revocation_list_callback) config_.revocation_list_callback(request, list);
-  return list;
+ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {
+  if (!request.awaits_drain_mark || context_.directory.has_drain_mark(context_.self.name))
+    return start_drain(requester, request);
+  unmarked_drains_.push_back(
+      {.requester = requester, .request = request, .deadline = context_.get_time() + kDrainMarkTimeout});
+  progress_timer_.set_timeout(kControlProgressInterval);
+  return MoveProgress{};
 }
 
-ControlReply::Body ControlService::handle_request(const Requester& requester, const DrainRequest& request) {
+void ControlService::start_marked_drains() {
+  if (!context_.directory.has_drain_mark(context_.self.name)) return;
+  for (const PendingDrain& drain : std::exchange(unmarked_drains_, {}))
+    send_reply(drain.requester, start_drain(drain.requester, drain.request));
+}
+
+ControlReply::Body ControlService::start_drain(const Requester& requester, const DrainRequest& request) {
   drainer_.start_drain(request.policy);
   for (PendingDrain& drain : drains_) drain.is_replaced = true;
   const TimePoint deadline = drainer_.get_operation().get_plan().deadline;
-  // The operator's UpdateDirectoryRequest follows, and reports a failure to save the mark.
-  if (request.sets_drain_mark)
-    config_.directory_change_callback({.drain_marks = {{context_.self.name, true}}},
-                                      [](const std::string&) {});
   drains_.push_back(
       {.requester = requester, .request = request, .ended = drainer_.start_count(), .deadline = deadline});
   progress_timer_.set_timeout(kControlProgressInterval);
@@ -438,25 +433,6 @@ ControlReply::Body ControlService::handle_request(const Requester& requester,
   });
   if (request.is_dry_run) return MoveProgress{.is_finished = true, .selected_count = hosts.size()};
   return start_operation(requester, hosts, request.policy, MoveCause::kRebalance);
-}
-
-ControlReply::Body ControlService::handle_request(const Requester& requester,
-                                                  const UpdateDirectoryRequest& request) {
-  const ReplySender send_last_reply = make_reply_sender(requester);
-  context_.timers.add_timer(context_.get_time() + kSaveTimeout, [send_last_reply] {
-    send_last_reply(RequestFailed{"the save did not finish within " + format_duration(kSaveTimeout)});
-  });
-  // A tool from before --keep-logs changes only the drain mark, and its drains must copy the logs.
-  DirectoryChange change = request.change;
-  for (const auto& [name, is_marked] : request.change.drain_marks) {
-    if (const std::string mark = make_keep_logs_mark(name); context_.directory.has_drain_mark(mark))
-      change.drain_marks.try_emplace(mark, false);
-  }
-  config_.directory_change_callback(change, [send_last_reply](const std::string& error) {
-    if (error.empty()) return send_last_reply(Acknowledged{});
-    send_last_reply(RequestFailed{error});
-  });
-  return MoveProgress{};
 }
 
 ControlReply::Body ControlService::handle_request(const Requester& requester,

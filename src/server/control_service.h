@@ -32,9 +32,11 @@ class ControlService {
     return {ReasonCode::kUnauthorized, "the client's certificate is revoked"};
   }
 
-  // Requires may_read_feed(client) or is_member(client).
+  // Requires may_read_feed(client).
   void add_connection(ConnectionHandle handle, const PeerIdentity& client);
   void close_revoked_connections();
+  // Call it after a change of the drain marks, before the Drainer follows them.
+  void start_marked_drains();
   void close_expired_connections(std::chrono::sys_seconds wall_time);
   // Ignores the events of other handles.
   void handle_event(const Event& event);
@@ -61,11 +63,11 @@ class ControlService {
   };
   using ReplySender = std::function<void(ControlReply::Body)>;
 
-  bool is_node(ConnectionHandle handle) const { return operators_.at(handle).role == PeerRole::kServer; }
   void handle_line(ConnectionHandle handle, std::string_view line);
   void send_reply(const Requester& requester, ControlReply::Body body);
   void report_progress();
   std::vector<std::string> list_member_names() const;
+  ControlReply::Body start_drain(const Requester& requester, const DrainRequest& request);
   bool is_drain_complete() const;
   void report_drain_progress();
   void report_drain_result();
@@ -85,12 +87,10 @@ class ControlService {
   ControlReply::Body handle_request(const Requester& requester, const StatusRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const LocateRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const DisconnectRequest& request);
-  ControlReply::Body handle_request(const Requester& requester, const RevocationsRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const DrainRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const UndrainRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const MoveRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const RebalanceRequest& request);
-  ControlReply::Body handle_request(const Requester& requester, const UpdateDirectoryRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const RecoverRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const ApplicationRequest& request);
 
@@ -106,7 +106,8 @@ class ControlService {
   std::map<ConnectionHandle, PeerIdentity> operators_;
   std::list<std::pair<Requester, const MoveOperation*>> moves_;
   std::list<PendingDrain> drains_;
-  bool is_copying_logs_ = false;  // Whether `drains_` wait only for the logs.
+  std::list<PendingDrain> unmarked_drains_;  // They await the drain mark until their `deadline`.
+  bool is_copying_logs_ = false;             // Whether `drains_` wait only for the logs.
   std::shared_ptr<ControlService*> self_ = std::make_shared<ControlService*>(this);
   Timer progress_timer_{context_.timers, [this] { report_progress(); }};
 };

@@ -72,6 +72,11 @@ SocketAddress ClusterNode::get_address(AddressKind kind) const {
   return this->*kAddressFields.at(static_cast<std::size_t>(kind));
 }
 
+std::string ClusterNode::format_address(AddressKind kind) const {
+  const auto entry = named_addresses.find(kind);
+  return entry == named_addresses.end() ? to_string(get_address(kind)) : entry->second.text;
+}
+
 void ClusterNode::set_address(AddressKind kind, const SocketAddress& address) {
   if (kind == AddressKind::kMetrics) {
     metrics_address = address;
@@ -95,6 +100,7 @@ std::optional<SocketAddress> ClusterNode::find_alternate_address(AddressKind kin
 }
 
 void DirectoryState::apply_change(const DirectoryChange& change) {
+  if (change.members) members = *change.members;
   apply_marks(drain_marks, change.drain_marks);
   apply_marks(revocations, change.revocations);
   for (const auto& [account, gateway] : change.overrides) {
@@ -106,12 +112,17 @@ void DirectoryState::apply_change(const DirectoryChange& change) {
   }
 }
 
-bool DirectoryState::operator==(const DirectoryState& other) const {
-  return std::tie(members, drain_marks, overrides, revocations) ==
-         std::tie(other.members, other.drain_marks, other.overrides, other.revocations);
+Directory::Directory(DirectoryState state) : state_(std::move(state)) { index_members(); }
+
+void Directory::apply_change(const DirectoryChange& change) {
+  state_.apply_change(change);
+  if (change.members || !change.drain_marks.empty()) index_members();
 }
 
-Directory::Directory(DirectoryState state) : state_(std::move(state)) {
+void Directory::index_members() {
+  member_indexes_.clear();
+  candidates_.clear();
+  alternate_public_addresses_.clear();
   for (std::size_t index = 0; index < state_.members.size(); ++index) {
     const ClusterNode& node = state_.members[index];
     member_indexes_.emplace(node.name, index);

@@ -86,7 +86,7 @@ std::optional<Reason> EventRouter::check_offer(const HandoffOffered& offer) cons
 void EventRouter::handle_accept(ConnectionHandle handle, const PeerIdentity& peer) const {
   if (context.directory.is_certificate_revoked(peer)) {
     context.endpoint.abort(handle, ControlService::get_revocation_reason());
-  } else if (may_read_feed(peer, context.settings) || is_member(peer, context.directory)) {
+  } else if (may_read_feed(peer, context.settings)) {
     control.add_connection(handle, peer);
   } else if (context.self.role == NodeRole::kGateway) {
     context.endpoint.abort(handle,

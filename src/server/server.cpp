@@ -74,9 +74,38 @@ class Server::Implementation {
       return !directory.is_key_revoked(fingerprint) && (!filter || filter(fingerprint));
     };
     result.recording_filter = [this](const PeerIdentity& peer) {
-      return !may_read_feed(peer, config.settings) && !is_member(peer, directory);
+      return !may_read_feed(peer, config.settings);
     };
     return result;
+  }
+
+  void close_revoked_links() {
+    endpoint.apply_peer_filter();
+    control.close_revoked_connections();
+  }
+
+  void follow_directory() {
+    close_revoked_links();
+    if (ReplicatedLog* log = config.replicated_log) log->set_nodes(list_log_nodes(directory.get_state()));
+    control.start_marked_drains();
+    drainer.follow_drain_mark();
+    accounts.handle_directory_change();
+    for (SessionHost* host : sessions.select_hosts(&SessionHost::is_owned)) check_session(*host);
+  }
+
+  void check_session(SessionHost& host) {
+    disconnector.check_revocation(host);
+    reconciler.check_placement(host);
+  }
+
+  // Returns whether the account has a session.
+  bool check_account(const std::string& account) {
+    accounts.handle_override_change(account);
+    const std::vector<SessionHost*> hosts = sessions.find_hosts(account);
+    for (SessionHost* host : hosts) {
+      if (host->is_owned()) check_session(*host);
+    }
+    return !hosts.empty();
   }
 
   ServerConfig config;
@@ -130,15 +159,6 @@ Server& Application::get_server() const {
 }
 
 Server::Server(ServerConfig config, Application& application) {
-  if (!config.directory_change_callback) {
-    config.directory_change_callback = [this](const DirectoryChange& change,
-                                              const ServerConfig::SaveCallback& callback) {
-      DirectoryState state = get_directory().get_state();
-      state.apply_change(change);
-      set_directory(std::move(state));
-      callback({});
-    };
-  }
   if (config.replicated_log != nullptr) {
     config.endpoint.delivery_store = config.replicated_log;
     config.log_source = &config.replicated_log->get_source();
@@ -234,18 +254,28 @@ TimePoint Server::get_next_deadline() const {
 }
 
 void Server::set_directory(DirectoryState state) {
+  implementation_->directory = Directory{std::move(state)};
+  implementation_->follow_directory();
+}
+
+bool Server::apply_directory_change(const DirectoryChange& change) {
   Implementation& parts = *implementation_;
-  parts.directory = Directory{std::move(state)};
-  parts.endpoint.apply_peer_filter();
-  parts.control.close_revoked_connections();
-  if (ReplicatedLog* log = parts.config.replicated_log)
-    log->set_nodes(list_log_nodes(parts.directory.get_state()));
-  parts.drainer.follow_drain_mark();
-  parts.accounts.handle_directory_change();
-  for (SessionHost* host : parts.sessions.select_hosts(&SessionHost::is_owned)) {
-    parts.disconnector.check_revocation(*host);
-    parts.reconciler.check_placement(*host);
+  parts.directory.apply_change(change);
+  if (change.members || !change.drain_marks.empty()) parts.follow_directory();
+  const std::string account_prefix = make_account_revocation("");
+  bool has_key_revocation = false;
+  for (const auto& [entry, is_revoked] : change.revocations) {
+    if (entry.starts_with(account_prefix)) {
+      parts.check_account(unescape_account(entry.substr(account_prefix.size())));
+    } else {
+      has_key_revocation = true;
+    }
   }
+  if (has_key_revocation) parts.close_revoked_links();
+  bool has_sessions = false;
+  for (const auto& [account, gateway] : change.overrides)
+    has_sessions |= parts.check_account(unescape_account(account));
+  return has_sessions;
 }
 
 void Server::start_drain(const MovePolicy& policy) {

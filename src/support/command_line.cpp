@@ -57,8 +57,7 @@ ValueBinding bind_value(Duration* target) {
 }
 
 template <typename Number>
-  requires std::is_arithmetic_v<Number>
-ValueBinding bind_value(Number* target) {
+requires std::is_arithmetic_v<Number> ValueBinding bind_value(Number* target) {
   return {std::is_integral_v<Number> ? "INTEGER" : "NUMBER", fmt::format("{}", *target),
           [target](const std::string& text) { *target = parse_number<Number>(text); }};
 }
@@ -170,7 +169,7 @@ const char* suggest_fix(std::string_view message) {
 int parse_and_run(const Command& program, int argument_count, const char* const* arguments) {
   CLI::App app{program.summary, program.name};
   app.get_formatter()->column_width(40);
-  app.set_version_flag("--version", "hst " HST_VERSION);
+  app.set_version_flag("--version", "hst " + std::string{get_program_version()});
   add_option(app, {"--log-level", apply_log_level, "debug, info (default), warning or error"})
       ->envname(kLogLevelVariable);
   for (const CommandOption& option : program.options) add_option(app, option);
@@ -220,5 +219,7 @@ int run_command_line(const Command& program, int argument_count, const char* con
   std::fprintf(stderr, "%s: %s\n", program.name.c_str(), describe_current_exception().c_str());
   return kExitFailure;
 }
+
+std::string_view get_program_version() { return HST_VERSION; }
 
 }  // namespace hst

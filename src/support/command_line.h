@@ -8,4 +8,6 @@ namespace hst {
 // exception and returns the exit status.
 int run_command_line(const Command& program, int argument_count, const char* const* arguments);
 
+std::string_view get_program_version();
+
 }  // namespace hst

@@ -1,0 +1,195 @@
+#include "controller/cluster_state.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "metadata/metadata_types.h"
+
+namespace hst::controller {
+namespace {
+
+constexpr const char* kRevokedValue = "revoked";
+
+void validate_record(std::string_view key, const Record& record) {
+  if (record.value.empty()) return;
+  if (key.starts_with(kNodePrefix)) decode_node(key.substr(kNodePrefix.size()), record.value);
+  if (key.starts_with(kProcessPrefix)) decode_process(record.value);
+}
+
+}  // namespace
+
+ClusterState::ClusterState(View view) : view_{.version = view.version} {
+  for (const auto& [key, record] : view.records) store_record(key, record);
+}
+
+const NodeRecord* ClusterState::find_member(std::string_view name) const {
+  const auto entry = nodes_.find(name);
+  return entry == nodes_.end() || entry->second.state == MemberState::kRemoved ? nullptr : &entry->second;
+}
+
+std::variant<RecordMap, Refusal> ClusterState::apply_request(const Request& request) const {
+  Result result = std::visit([this](const auto& body) { return this->plan_changes(body); }, request);
+  if (const auto* changes = std::get_if<RecordMap>(&result)) {
+    // The store would fail the whole batch.
+    for (const auto& [key, record] : *changes) {
+      if (key.size() + record.value.size() > kMaxRecordKeySize)
+        return Refusal{fmt::format("the record {:.100?} exceeds {} bytes", key, kMaxRecordKeySize)};
+    }
+  }
+  return result;
+}
+
+void ClusterState::plan_value(std::string key, std::string value, RecordMap& changes) const {
+  if (view_.get_value(key) != value) changes[std::move(key)].value = std::move(value);
+}
+
+void ClusterState::plan_override_deletions(const std::function<bool(const std::string&)>& is_selected,
+                                           RecordMap& changes) const {
+  for (auto entry = view_.records.lower_bound(kOverridePrefix);
+       entry != view_.records.end() && entry->first.starts_with(kOverridePrefix); ++entry) {
+    if (is_selected(entry->second.value)) plan_value(entry->first, {}, changes);
+  }
+}
+
+std::optional<Refusal> ClusterState::plan_drain_marks(const std::map<std::string, bool>& marks,
+                                                      RecordMap& changes) const {
+  const std::string keep_logs_prefix = make_keep_logs_mark("");
+  const auto get_mark = [&](const std::string& mark, bool is_set) {
+    return marks.contains(mark) ? marks.at(mark) : is_set;
+  };
+  for (const auto& [mark, is_set] : marks) {
+    const std::string name = mark.starts_with(keep_logs_prefix) ? mark.substr(keep_logs_prefix.size()) : mark;
+    const NodeRecord* member = find_member(name);
+    if (member == nullptr && is_set) return Refusal{fmt::format("{:?} is not a member", name)};
+    if (member == nullptr) continue;
+    const bool is_marked = get_mark(name, member->state != MemberState::kServing);
+    const bool keeps_logs = get_mark(make_keep_logs_mark(name), member->state == MemberState::kMaintenance);
+    NodeRecord record = *member;
+    record.state = !is_marked   ? MemberState::kServing
+                   : keeps_logs ? MemberState::kMaintenance
+                                : MemberState::kDraining;
+    plan_value(make_key(kNodePrefix, name), encode_node(record), changes);
+  }
+  return std::nullopt;
+}
+
+// An override or a revocation is written even if it has its value. The nodes then report whether they have
+// the account's sessions, and a rebuild sees that the command came after any deletion on another branch.
+ClusterState::Result ClusterState::plan_changes(const ChangeDirectory& request) const {
+  RecordMap changes;
+  if (const auto refusal = plan_drain_marks(request.change.drain_marks, changes)) return *refusal;
+  if (request.clears_overrides) plan_override_deletions([](const std::string&) { return true; }, changes);
+  for (const auto& [account, gateway] : request.change.overrides) {
+    const NodeRecord* member = find_member(gateway);
+    if (gateway.empty()) {
+      plan_value(make_key(kOverridePrefix, account), {}, changes);
+    } else if (member != nullptr && member->node.role == NodeRole::kGateway) {
+      changes[make_key(kOverridePrefix, account)].value = gateway;
+    } else {
+      return Refusal{fmt::format("{:?} is not a gateway", gateway)};
+    }
+  }
+  for (const auto& [entry, is_revoked] : request.change.revocations) {
+    if (!entry.starts_with(make_account_revocation("")) && !entry.starts_with(make_key_revocation("")))
+      return Refusal{fmt::format(R"(the revocation {:.100?} must start with "account:" or "key:")", entry)};
+    if (is_revoked) {
+      changes[make_key(kRevocationPrefix, entry)].value = kRevokedValue;
+    } else {
+      plan_value(make_key(kRevocationPrefix, entry), {}, changes);
+    }
+  }
+  return changes;
+}
+
+ClusterState::Result ClusterState::plan_changes(const PublishNodes& request) const {
+  if (std::ranges::count(request.nodes, NodeRole::kGateway, &ClusterNode::role) == 0)
+    return Refusal{"the list has no gateway"};
+  RecordMap changes;
+  std::set<std::string_view> names;
+  for (const ClusterNode& node : request.nodes) {
+    const NodeRecord* member = find_member(node.name);
+    const NodeRecord record{member != nullptr ? member->state : MemberState::kServing, names.size(), node};
+    if (!names.insert(node.name).second) return Refusal{fmt::format("duplicate node name {:?}", node.name)};
+    plan_value(make_key(kNodePrefix, node.name), encode_node(record), changes);
+  }
+  std::set<std::string_view> removed_names;
+  for (const auto& [name, record] : nodes_) {
+    if (record.state == MemberState::kRemoved || names.contains(name)) continue;
+    if (record.state != MemberState::kDraining && std::ranges::count(request.lost_nodes, name) == 0) {
+      return Refusal{fmt::format(
+          "the cluster file omits {0}, which is not drained{1}; list it, drain it first, or add --lost {0}",
+          name, record.state == MemberState::kMaintenance ? " without --keep-logs" : "")};
+    }
+    removed_names.insert(name);
+    plan_value(make_key(kNodePrefix, name), encode_node({MemberState::kRemoved, 0, record.node}), changes);
+  }
+  if (!removed_names.empty())
+    plan_override_deletions([&](const std::string& name) { return removed_names.contains(name); }, changes);
+  return changes;
+}
+
+ClusterState::Result ClusterState::plan_changes(const RegisterProcess& request) const {
+  if (find_member(request.name) == nullptr) return Refusal{fmt::format("{:?} is not a member", request.name)};
+  if (request.incarnations.empty()) return Refusal{"the process has no incarnation"};
+  const std::string key = make_key(kProcessPrefix, request.name);
+  ProcessRecord record{.incarnation = request.incarnations.back(),
+                       .program_version = request.program_version};
+  if (const std::string_view value = view_.get_value(key); !value.empty()) {
+    const std::uint64_t recorded_incarnation = decode_process(value).incarnation;
+    if (recorded_incarnation == record.incarnation) return RecordMap{};
+    record.has_old_disk = std::ranges::count(request.incarnations, recorded_incarnation) == 0;
+  }
+  return RecordMap{{key, {encode_process(record)}}};
+}
+
+RecordMap ClusterState::recover_records(const View& view) const {
+  RecordMap changes;
+  const auto extend_term = [&](const std::string& key, std::uint64_t last_number) {
+    const std::string_view value = view_.get_value(key);
+    if (value.empty() || decode_term(value).last_number < last_number)
+      changes[key].value = encode_term({last_number, /*is_rebuilt=*/true});
+  };
+  extend_term(make_term_key(view.version.term_id), view.version.number);
+  for (const auto& [key, record] : view.records) {
+    if (key.starts_with(kTermPrefix)) {
+      if (!record.value.empty()) extend_term(key, decode_term(record.value).last_number);
+      continue;
+    }
+    if (view_.includes_version(record.origin)) continue;
+    validate_record(key, record);
+    const auto own = view_.records.find(key);
+    if (own == view_.records.end() || view.includes_version(own->second.origin) ||
+        (key.starts_with(kRevocationPrefix) && !record.value.empty())) {
+      changes[key] = record;
+    }
+  }
+  return changes;
+}
+
+void ClusterState::apply_changes(RecordMap& changes, const Version& version) {
+  view_.version = version;
+  for (auto& [key, record] : changes) {
+    if (record.origin == Version{}) record.origin = version;
+    record.commit_number = version.number;
+    store_record(key, record);
+  }
+}
+
+void ClusterState::store_record(const std::string& key, const Record& record) {
+  auto& [stored_key, stored] = *view_.records.try_emplace(key).first;
+  if (key.starts_with(kOverridePrefix) || key.starts_with(kRevocationPrefix)) {
+    std::size_t& count = key.starts_with(kOverridePrefix) ? override_count_ : revocation_count_;
+    count = count + (record.value.empty() ? 0 : 1) - (stored.value.empty() ? 0 : 1);
+  } else if (key.starts_with(kNodePrefix) && !record.value.empty()) {
+    const std::string name = key.substr(kNodePrefix.size());
+    nodes_[name] = decode_node(name, record.value);
+  }
+  commit_order_.erase({stored.commit_number, stored_key});
+  commit_order_.emplace(record.commit_number, stored_key);
+  if (get_sole_reader(key).empty())
+    shared_commit_number_ = std::max(shared_commit_number_, record.commit_number);
+  stored = record;
+}
+
+}  // namespace hst::controller

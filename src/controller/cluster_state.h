@@ -1,0 +1,69 @@
+#pragma once
+
+#include <set>
+#include <variant>
+
+#include "controller/requests.h"
+
+namespace hst::controller {
+
+struct Refusal {
+  std::string reason;
+};
+
+// All records of a cluster, and the rules for their changes. It performs no I/O and reads no clock.
+class ClusterState {
+ public:
+  // The records by Record::commit_number, and then by key.
+  using CommitOrder = std::set<std::pair<std::uint64_t, std::string_view>>;
+  using NodeMap = std::map<std::string, NodeRecord, std::less<>>;
+
+  // Throws Error if a record is malformed.
+  explicit ClusterState(View view = {});
+  ClusterState(const ClusterState&) = delete;
+  ClusterState& operator=(const ClusterState&) = delete;
+
+  // The resulting records have only values.
+  std::variant<RecordMap, Refusal> apply_request(const Request& request) const;
+  // Returns the records of `view` whose commits this state has lost, and the terms that include them. If both
+  // have changed a record since they diverged, a revocation wins, and otherwise this state. Throws Error if
+  // a record is malformed.
+  RecordMap recover_records(const View& view) const;
+  // Stamps `changes` with `version`, which becomes that of the state, and stores them.
+  void apply_changes(RecordMap& changes, const Version& version);
+
+  const View& get_view() const { return view_; }
+  const CommitOrder& get_commit_order() const { return commit_order_; }
+  // Includes the removed nodes.
+  const NodeMap& get_nodes() const { return nodes_; }
+  // Null for an unknown or removed node.
+  const NodeRecord* find_member(std::string_view name) const;
+  // Of the last commit that every node receives.
+  std::uint64_t get_shared_commit_number() const { return shared_commit_number_; }
+  std::size_t get_override_count() const { return override_count_; }
+  std::size_t get_revocation_count() const { return revocation_count_; }
+
+ private:
+  using Result = std::variant<RecordMap, Refusal>;
+
+  Result plan_changes(const ChangeDirectory& request) const;
+  Result plan_changes(const PublishNodes& request) const;
+  Result plan_changes(const RegisterProcess& request) const;
+  static Result plan_changes(const RebuildStore&) { return RecordMap{}; }
+  std::optional<Refusal> plan_drain_marks(const std::map<std::string, bool>& marks, RecordMap& changes) const;
+  // Deletes the overrides to the gateways that pass `is_selected`.
+  void plan_override_deletions(const std::function<bool(const std::string&)>& is_selected,
+                               RecordMap& changes) const;
+  // Has no effect if the record has that value.
+  void plan_value(std::string key, std::string value, RecordMap& changes) const;
+  void store_record(const std::string& key, const Record& record);
+
+  View view_;
+  CommitOrder commit_order_;
+  NodeMap nodes_;
+  std::uint64_t shared_commit_number_ = 0;
+  std::size_t override_count_ = 0;
+  std::size_t revocation_count_ = 0;
+};
+
+}  // namespace hst::controller

@@ -1,0 +1,374 @@
+#include "controller/controller.h"
+
+#include <fmt/format.h>
+
+#include <bit>
+
+#include "hst/control.h"
+#include "support/errors.h"
+#include "support/logging.h"
+
+namespace hst::controller {
+namespace {
+
+// A start that takes less announces nothing.
+constexpr Duration kDelayAnnouncementInterval = std::chrono::milliseconds{500};
+constexpr std::size_t kMaxListedNodeCount = 8;
+constexpr std::size_t kMaxLoggedCommandSize = 512;
+
+std::string describe_absent_witnesses(std::span<const std::string> names) {
+  const std::size_t listed_count = std::min(names.size(), kMaxListedNodeCount);
+  return fmt::format(
+      "the controller cannot tell whether its store is current until more nodes run; start {}{}, or name the "
+      "lost ones in \"hst ctl rebuild --lost\"",
+      fmt::join(names.first(listed_count), ", "),
+      names.size() > listed_count ? fmt::format(" and {} more", names.size() - listed_count) : "");
+}
+
+}  // namespace
+
+Controller::Controller(ControllerConfig config, MetadataStore& store)
+    : config_(std::move(config)),
+      endpoint_(configure_endpoint(config_.endpoint), timers_.get_time()),
+      term_keeper_({config_.controller_index, config_.controller_count, [this] { return generate_id(); },
+                    [this] { handle_term_change(); }},
+                   store, timers_) {}
+
+// Zero means that there is no term or cluster.
+std::uint64_t Controller::generate_id() {
+  std::array<std::uint8_t, sizeof(std::uint64_t)> bytes{};
+  config_.endpoint.random_source(bytes);
+  return std::bit_cast<std::uint64_t>(bytes) | 1;
+}
+
+void Controller::handle_term_change() {
+  term_.reset();
+  if (const ClusterState* state = term_keeper_.get_state()) {
+    term_.emplace(*state, timers_);
+    delay_timer_.set_timeout(kDelayAnnouncementInterval);
+  }
+  for (auto& [handle, link] : links_) {
+    reset_link(link);
+    link.channel.send_message(AnnounceTerm{term_keeper_.get_term()});
+  }
+}
+
+// --- Links ---
+
+void Controller::set_credentials(std::shared_ptr<const Credentials> credentials) {
+  identity_ = credentials->get_identity();
+  endpoint_.set_credentials(std::move(credentials));
+}
+
+void Controller::handle_event(const Event& event) {
+  if (const auto* accepted = std::get_if<Accepted>(&event.details))
+    return accept_link(event.handle, accepted->peer);
+  const auto entry = links_.find(event.handle);
+  if (entry == links_.end()) return;
+  ClientLink& link = entry->second;
+  if (std::holds_alternative<Closed>(event.details)) {
+    reset_link(link);
+    links_.erase(entry);
+    return;
+  }
+  link.channel.exchange_messages([&](Message message) { handle_message(link, std::move(message)); });
+}
+
+void Controller::accept_link(ConnectionHandle handle, const PeerIdentity& identity) {
+  if (identity.role != PeerRole::kServer && !may_read_feed(identity, config_.settings)) {
+    endpoint_.abort(handle, {ReasonCode::kUnauthorized,
+                             "this is a controller; it serves only nodes, operators and consumers"});
+    return;
+  }
+  ClientLink& link = links_.emplace(handle, ClientLink{{endpoint_, handle}, identity}).first->second;
+  link.channel.send_message(AnnounceTerm{term_keeper_.get_term()});
+}
+
+void Controller::reset_link(ClientLink& link) {
+  if (term_) {
+    const ConnectionHandle handle = link.channel.get_handle();
+    term_->publisher.remove_link(link);
+    term_->waiting_handles.erase(handle);
+    std::erase_if(term_->commands, [&](const QueuedCommand& command) { return command.handle == handle; });
+    if (term_->upload && term_->upload->handle == handle) term_->upload.reset();
+    term_->has_new_input = true;
+  }
+  link.subscription = {};
+  link.announced_delay.clear();
+}
+
+void Controller::close_link_if_rejected(ClientLink& link) {
+  const View& view = term_->state.get_view();
+  const std::string_view cluster_id = view.get_value(kClusterKey);
+  const std::string& presented_id = link.subscription.cluster_id;
+  std::string reason;
+  if (view.is_certificate_revoked(link.identity)) {
+    reason = "the client's certificate is revoked";
+    term_->publisher.exclude_revoked_node(link);
+  } else if (!cluster_id.empty() && !presented_id.empty() && presented_id != cluster_id) {
+    reason =
+        fmt::format("the node's log_directory belongs to another cluster: cluster_id={:.40}, expected {}",
+                    presented_id, cluster_id);
+  } else {
+    return;
+  }
+  // Unlike abort(), it delivers the update that tells a node of its own revocation.
+  endpoint_.close(link.channel.get_handle(), {ReasonCode::kUnauthorized, reason});
+  reset_link(link);
+}
+
+void Controller::close_expired_links(std::chrono::sys_seconds wall_time) {
+  for (const auto& [handle, link] : links_) {
+    if (wall_time >= link.identity.expiry)
+      endpoint_.abort(handle, {ReasonCode::kUnauthorized, "the client's certificate has expired"});
+  }
+}
+
+void Controller::close_links() {
+  for (const auto& [handle, link] : links_)
+    endpoint_.abort(handle, {ReasonCode::kShuttingDown, "it has stopped"});
+}
+
+// --- Messages ---
+
+// A message without a subscription is from an earlier term. Its client repeats it after AnnounceTerm.
+void Controller::handle_message(ClientLink& link, Message message) {
+  if (!term_) return;
+  if (auto* subscription = std::get_if<Subscribe>(&message))
+    return handle_subscription(link, std::move(*subscription));
+  const std::uint64_t id = link.subscription.id;
+  if (id == 0) return;
+  std::visit(Overloaded{[&](const RequestPage& request) {
+                          if (request.subscription_id == id) term_->publisher.handle_page_request(link);
+                        },
+                        [&](RecordPage& page) {
+                          if (page.subscription_id == id) handle_page(link, std::move(page));
+                        },
+                        [&](const ConfirmVersion& confirmation) {
+                          term_->publisher.handle_confirmation(link, confirmation);
+                        },
+                        [&](Command& command) { handle_command(link, std::move(command)); },
+                        [](const auto&) { throw_invalid_input("only a controller may send this message"); }},
+             message);
+}
+
+void Controller::handle_subscription(ClientLink& link, Subscribe subscription) {
+  const std::string& name = subscription.process.name;
+  if (link.identity.role == PeerRole::kServer ? !link.identity.has_name(name) || name.empty() : !name.empty())
+    throw_invalid_input("the certificate of {:?} cannot subscribe as the node {:.100?}", link.identity.name,
+                        name);
+  if (link.identity.role != PeerRole::kServer && !is_operator(link.identity, config_.settings))
+    subscription.prefixes = list_tool_prefixes();
+  reset_link(link);
+  link.subscription = std::move(subscription);
+  term_->waiting_handles.insert(link.channel.get_handle());
+  delay_timer_.set_timeout(kDelayAnnouncementInterval);
+  close_link_if_rejected(link);
+}
+
+void Controller::handle_page(const ClientLink& link, RecordPage page) {
+  std::optional<Upload>& upload = term_->upload;
+  if (!upload || upload->handle != link.channel.get_handle() || upload->is_complete) return;
+  upload->view.records.merge(page.records);
+  upload->is_complete = page.is_last;
+  term_->has_new_input = true;
+  if (!page.is_last) links_.at(upload->handle).channel.send_message(RequestPage{page.subscription_id});
+}
+
+void Controller::handle_command(ClientLink& link, Command command) {
+  if (!is_operator(link.identity, config_.settings) ||
+      std::holds_alternative<RegisterProcess>(command.request))
+    throw_invalid_input("the certificate of {:?} may not issue this command", link.identity.name);
+  write_audit_log("command", {{"operator", link.identity.name},
+                              {"key", link.identity.key_fingerprint},
+                              {"request", encode_request(command.request).substr(0, kMaxLoggedCommandSize)}});
+  if (const auto* rebuild = std::get_if<RebuildStore>(&command.request); rebuild != nullptr && !is_active()) {
+    term_->lost_nodes = rebuild->lost_nodes;
+    if (const std::vector<std::string> names = list_absent_witnesses(); !names.empty()) {
+      term_->lost_nodes.clear();
+      return link.channel.send_message(CommandResult{command.id, describe_absent_witnesses(names)});
+    }
+  }
+  term_->commands.push_back({link.channel.get_handle(), std::move(command)});
+  term_->has_new_input = true;
+}
+
+// --- The start of a term ---
+
+std::vector<ClusterNode> Controller::list_members() const {
+  std::vector<ClusterNode> members;
+  for (const auto& [name, record] : term_->state.get_nodes()) {
+    if (record.state != MemberState::kRemoved) members.push_back(record.node);
+  }
+  return members.empty() ? config_.initial_directory.members : members;
+}
+
+// An old store may lack a node that the cluster file has.
+Witnesses Controller::list_witnesses() const {
+  const ClusterState& state = term_->state;
+  Witnesses witnesses;
+  for (const ConnectionHandle handle : term_->waiting_handles) {
+    const ClientLink& link = links_.at(handle);
+    const std::string& name = link.get_node_name();
+    if (state.get_nodes().contains(name)
+            ? state.find_member(name) != nullptr
+            : std::ranges::count(config_.initial_directory.members, name, &ClusterNode::name) > 0) {
+      witnesses[name] = &link.subscription;
+    }
+  }
+  return witnesses;
+}
+
+std::vector<std::string> Controller::list_absent_witnesses() const {
+  const bool is_new_cluster = term_keeper_.is_store_initialized() && term_->state.get_nodes().empty();
+  return list_awaited_nodes(list_members(), list_witnesses(), term_->lost_nodes, is_new_cluster);
+}
+
+void Controller::announce_delays() {
+  if (!term_ || (is_active() && term_->waiting_handles.empty())) return;
+  delay_timer_.set_timeout(kDelayAnnouncementInterval);
+  const std::vector<std::string> absent_nodes =
+      is_active() ? std::vector<std::string>{} : list_absent_witnesses();
+  const std::string term_delay = absent_nodes.empty() ? "" : describe_absent_witnesses(absent_nodes);
+  if (std::exchange(logged_delay_, term_delay) != term_delay && !term_delay.empty())
+    log_info("waiting for nodes", {{"reason", term_delay}});
+  for (const ConnectionHandle handle : term_->waiting_handles) {
+    ClientLink& link = links_.at(handle);
+    const std::string& name = link.get_node_name();
+    const std::string delay =
+        is_active() && !name.empty() && term_->state.find_member(name) == nullptr
+            ? fmt::format(R"({} is not a member; run "hst ctl publish" with a cluster file that has it)",
+                          name)
+            : term_delay;
+    if (!delay.empty() && std::exchange(link.announced_delay, delay) != delay)
+      link.channel.send_message(AnnounceDelay{delay});
+  }
+}
+
+// The newest view comes first, because it usually includes the others.
+bool Controller::detect_rollback() {
+  if (term_->upload) return true;
+  const View& view = term_->state.get_view();
+  const Subscribe* newest = nullptr;
+  for (const auto& [name, subscription] : list_witnesses()) {
+    if (view.includes_version(subscription->version)) continue;
+    if (newest == nullptr || subscription->version.number > newest->version.number) newest = subscription;
+  }
+  if (newest == nullptr) return false;
+  if (newest->version.term_id == view.version.term_id) {
+    term_keeper_.end_term(
+        "a node has a later version of this term, so the process was restored from a snapshot");
+    return true;
+  }
+  log_warning("the store has lost commits; rebuilding it from a node's view",
+              {{"node", newest->process.name}, {"version", newest->version.number}});
+  const ConnectionHandle handle =
+      *std::ranges::find(term_->waiting_handles, newest,
+                         [this](ConnectionHandle waiting) { return &links_.at(waiting).subscription; });
+  term_->upload = Upload{handle, {.version = newest->version}};
+  links_.at(handle).channel.send_message(RequestPage{newest->id});
+  return true;
+}
+
+void Controller::merge_upload() {
+  const Upload upload = *std::exchange(term_->upload, std::nullopt);
+  try {
+    term_keeper_.stage_changes(term_->state.recover_records(upload.view));
+  } catch (const Error& error) {
+    endpoint_.abort(upload.handle, error.what());
+    reset_link(links_.at(upload.handle));
+  }
+  term_keeper_.commit_changes([this] { finish_batch({.has_revocations = true}); });
+}
+
+void Controller::create_cluster() {
+  const DirectoryChange entries = merge_released_directories(config_.initial_directory, list_witnesses());
+  log_info("cluster created", {{"node_count", config_.initial_directory.members.size()},
+                               {"drain_mark_count", entries.drain_marks.size()},
+                               {"override_count", entries.overrides.size()},
+                               {"revocation_count", entries.revocations.size()}});
+  term_keeper_.stage_changes({{std::string{kClusterKey}, {fmt::format("{:016x}", generate_id())}}});
+  for (const Request& request :
+       {Request{PublishNodes{config_.initial_directory.members}}, Request{ChangeDirectory{entries}}}) {
+    if (const auto refusal = stage_request(request))
+      throw_invalid_input("cannot record the initial directory: {}", refusal->reason);
+  }
+  term_keeper_.commit_changes([this] { finish_batch({.has_revocations = true}); });
+}
+
+// --- Batches ---
+
+void Controller::run_due_work() {
+  timers_.run_due_timers();
+  if (!term_keeper_.is_idle()) return;
+  term_->publisher.send_updates();
+  if (std::exchange(term_->has_new_input, false)) start_batch();
+  if (term_keeper_.is_idle()) term_keeper_.renew_term_if_due();
+}
+
+std::optional<Refusal> Controller::stage_request(const Request& request) {
+  auto result = term_->state.apply_request(request);
+  if (const auto* refusal = std::get_if<Refusal>(&result)) return *refusal;
+  term_keeper_.stage_changes(std::get<RecordMap>(std::move(result)));
+  return std::nullopt;
+}
+
+void Controller::start_batch() {
+  if (term_->upload && term_->upload->is_complete) return merge_upload();
+  if (detect_rollback()) return;
+  if (!is_active()) {
+    if (!list_absent_witnesses().empty()) return;
+    term_->is_active = true;
+    log_info("controller active", {{"term", term_keeper_.get_term()}});
+    if (term_->state.get_nodes().empty()) return create_cluster();
+  }
+
+  Batch batch;
+  std::erase_if(term_->waiting_handles, [&](ConnectionHandle handle) {
+    const Subscribe& subscription = links_.at(handle).subscription;
+    if (!subscription.process.name.empty() && stage_request(subscription.process)) return false;
+    batch.subscriptions.emplace_back(handle, subscription.id);
+    return true;
+  });
+  for (QueuedCommand& queued : std::exchange(term_->commands, {})) {
+    std::optional<Refusal> refusal;
+    if (const auto* request = std::get_if<ChangeDirectory>(&queued.command.request)) {
+      const auto& revocations = request->change.revocations;
+      for (const std::string& fingerprint : identity_.list_chain_fingerprints()) {
+        const auto entry = revocations.find(make_key_revocation(fingerprint));
+        if (entry != revocations.end() && entry->second)
+          refusal = Refusal{"the active controller uses that certificate; replace it first"};
+      }
+      batch.has_revocations |= !revocations.empty();
+    }
+    if (!refusal) refusal = stage_request(queued.command.request);
+    batch.commands.emplace_back(std::move(queued), std::move(refusal));
+  }
+  if (!batch.subscriptions.empty() || !batch.commands.empty())
+    term_keeper_.commit_changes([this, batch = std::move(batch)] { finish_batch(batch); });
+}
+
+// An operator's own update precedes the result of its command.
+void Controller::finish_batch(const Batch& batch) {
+  Publisher& publisher = term_->publisher;
+  for (const auto& [handle, id] : batch.subscriptions) {
+    const auto link = links_.find(handle);
+    if (link != links_.end() && link->second.subscription.id == id) publisher.add_subscriber(link->second);
+  }
+  publisher.send_updates();
+  if (batch.has_revocations) {
+    for (auto& [handle, link] : links_) close_link_if_rejected(link);
+  }
+  for (const auto& [queued, refusal] : batch.commands) {
+    const auto link = links_.find(queued.handle);
+    if (link == links_.end()) continue;
+    if (refusal) {
+      link->second.channel.send_message(CommandResult{queued.command.id, refusal->reason});
+    } else {
+      publisher.report_commit(link->second, queued.command);
+    }
+  }
+  term_->has_new_input = true;  // A waiting node may have become a member.
+}
+
+}  // namespace hst::controller

@@ -1,0 +1,111 @@
+// The controller without I/O. docs/internals/controller.md describes it.
+#pragma once
+
+#include "controller/publisher.h"
+#include "controller/term_keeper.h"
+#include "controller/witnesses.h"
+#include "hst/server.h"
+
+namespace hst::controller {
+
+struct ControllerConfig {
+  std::size_t controller_index = 0;
+  std::size_t controller_count = 1;
+  // The directory of a cluster that has no records yet: the cluster file's nodes, and what a release without
+  // a controller has left on this machine.
+  DirectoryState initial_directory;
+  ServerSettings settings;  // For the names of the operators and consumers.
+  EndpointConfig endpoint;
+  std::function<TimePoint()> clock;  // As in ServerConfig.
+};
+
+// One thread drives it like a Server. It is deterministic, given its clock, random source and store.
+class Controller {
+ public:
+  // `store` must run no callback after the controller's destruction.
+  Controller(ControllerConfig config, MetadataStore& store);
+
+  Endpoint& get_endpoint() { return endpoint_; }
+  void handle_event(const Event& event);
+  // Call it after the events and the store's callbacks of each iteration.
+  void run_due_work();
+  TimePoint get_next_deadline() const { return timers_.get_next_deadline(); }
+  // For later handshakes.
+  void set_credentials(std::shared_ptr<const Credentials> credentials);
+  // Aborts the links whose certificates have expired by `wall_time`. Call it periodically.
+  void close_expired_links(std::chrono::sys_seconds wall_time);
+  // Before an exit, so that the clients need no timeout to notice it.
+  void close_links();
+  // Whether it has a term, and enough nodes have presented their versions.
+  bool is_active() const { return term_ && term_->is_active; }
+
+ private:
+  struct QueuedCommand {
+    ConnectionHandle handle;
+    Command command;
+  };
+  // What one commit, or one read of the head, answers.
+  struct Batch {
+    std::vector<std::pair<ConnectionHandle, std::uint64_t>> subscriptions;  // With their IDs.
+    std::vector<std::pair<QueuedCommand, std::optional<Refusal>>> commands;
+    bool has_revocations = false;
+  };
+  // A node's view, which has commits that the store has lost.
+  struct Upload {
+    ConnectionHandle handle;
+    View view;
+    bool is_complete = false;
+  };
+  // Everything that ends with a term.
+  struct Term {
+    Term(const ClusterState& cluster_state, server::TimerQueue& timers)
+        : state(cluster_state), publisher(cluster_state, timers) {}
+
+    const ClusterState& state;
+    Publisher publisher;
+    bool is_active = false;
+    std::set<ConnectionHandle> waiting_handles;  // Their subscriptions await a batch.
+    bool has_new_input = false;                  // Since the last attempt to start a batch.
+    std::vector<QueuedCommand> commands;
+    std::optional<Upload> upload;
+    std::vector<std::string> lost_nodes;
+  };
+
+  std::uint64_t generate_id();
+  void handle_term_change();
+  void accept_link(ConnectionHandle handle, const PeerIdentity& identity);
+  // Ends everything that the link has asked for in this term.
+  void reset_link(ClientLink& link);
+  // Closes a link with a revoked certificate, or with a view of another cluster.
+  void close_link_if_rejected(ClientLink& link);
+
+  void handle_message(ClientLink& link, Message message);
+  void handle_subscription(ClientLink& link, Subscribe subscription);
+  void handle_page(const ClientLink& link, RecordPage page);
+  void handle_command(ClientLink& link, Command command);
+
+  std::vector<ClusterNode> list_members() const;
+  // The waiting nodes whose views the controller trusts.
+  Witnesses list_witnesses() const;
+  std::vector<std::string> list_absent_witnesses() const;
+  void announce_delays();
+  // Returns whether a waiting node has commits that the store lacks. Its upload then is in progress.
+  bool detect_rollback();
+  void merge_upload();
+  void create_cluster();
+  std::optional<Refusal> stage_request(const Request& request);
+  void start_batch();
+  void finish_batch(const Batch& batch);
+
+  ControllerConfig config_;
+  PeerIdentity identity_ = config_.endpoint.credentials->get_identity();
+  server::TimerQueue timers_{config_.clock};
+  Endpoint endpoint_;
+  std::map<ConnectionHandle, ClientLink> links_;
+  TermKeeper term_keeper_;
+  std::optional<Term> term_;
+  std::string logged_delay_;
+  server::Timer delay_timer_{timers_, [this] { announce_delays(); }};
+};
+
+}  // namespace hst::controller

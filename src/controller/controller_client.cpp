@@ -1,0 +1,206 @@
+#include "controller/controller_client.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+
+#include "support/errors.h"
+
+namespace hst::controller {
+namespace {
+
+constexpr Duration kMinRetryDelay = std::chrono::milliseconds{20};
+constexpr Duration kMaxRetryDelay = std::chrono::milliseconds{500};
+
+// Reduces `records`, which replace those of `view`, to the differences.
+void subtract_view(RecordMap& records, const View& view) {
+  for (const auto& [key, record] : view.records) {
+    if (const auto entry = records.try_emplace(key).first; entry->second == record) records.erase(entry);
+  }
+}
+
+}  // namespace
+
+ControllerClient::ControllerClient(ControllerClientConfig config, Endpoint& endpoint,
+                                   server::TimerQueue& timers)
+    : endpoint_(endpoint),
+      timers_(timers),
+      request_(std::move(config.subscription)),
+      view_(std::move(config.view)),
+      update_callback_(std::move(config.update_callback)) {
+  for (ControllerAddress& target : config.controllers) links_.push_back({std::move(target)});
+  for (Link& link : links_) open_link(link);
+}
+
+ControllerClient::~ControllerClient() {
+  for (Link& link : links_) timers_.cancel_timer(link.retry_timer);
+  for (auto& [id, command] : commands_) timers_.cancel_timer(command.timer);
+}
+
+void ControllerClient::open_link(Link& link) {
+  link.channel.emplace(endpoint_, endpoint_.connect(link.target.address, link.target.name));
+}
+
+void ControllerClient::close_links() {
+  for (Link& link : links_) {
+    timers_.cancel_timer(link.retry_timer);
+    if (link.channel) endpoint_.abort(link.channel->get_handle());
+    link = {link.target};
+  }
+  subscription_ = {};
+}
+
+void ControllerClient::handle_event(const Event& event) {
+  // An endpoint with a node's certificate also accepts connections.
+  if (std::holds_alternative<Accepted>(event.details))
+    endpoint_.abort(event.handle, {ReasonCode::kWrongRole, "this port accepts no connection"});
+  const auto link = std::ranges::find_if(links_, [&](const Link& other) {
+    return other.channel && other.channel->get_handle() == event.handle;
+  });
+  if (link == links_.end()) return;
+  if (const auto* closed = std::get_if<Closed>(&event.details)) return handle_close(*link, *closed);
+  if (const auto* connected = std::get_if<Connected>(&event.details)) {
+    link->identity = connected->peer;
+    abort_link_if_revoked(*link);
+  }
+  link->channel->exchange_messages([&](Message message) { handle_message(*link, std::move(message)); });
+}
+
+void ControllerClient::handle_close(Link& link, const Closed& closed) {
+  link.channel.reset();
+  link.identity = {};
+  link.term = 0;
+  link.close_reason = closed.reason.empty() ? to_string(closed.cause) : closed.reason;
+  if (closed.reason_code == ReasonCode::kUnauthorized && closed.cause != CloseCause::kClosedLocally)
+    rejection_ = closed.reason;
+  link.retry_delay = std::clamp(2 * link.retry_delay, kMinRetryDelay, kMaxRetryDelay);
+  link.retry_timer =
+      timers_.add_timer(timers_.get_time() + link.retry_delay, [this, &link] { open_link(link); });
+  update_subscription();
+}
+
+void ControllerClient::abort_link_if_revoked(const Link& link) {
+  if (link.channel && view_.is_certificate_revoked(link.identity))
+    endpoint_.abort(link.channel->get_handle(), "the controller's certificate is revoked");
+}
+
+std::string ControllerClient::describe_delay() const {
+  if (!subscription_.delay.empty()) return subscription_.delay;
+  if (!rejection_.empty()) return "the controller rejects this client: " + rejection_;
+  std::vector<std::string> states;
+  for (const Link& link : links_) {
+    const std::string state = link.term != 0 ? "has not answered"
+                              : link.identity.role == PeerRole::kServer
+                                  ? "is a standby, or cannot use its store"
+                              : link.close_reason.empty() ? "is unreachable"
+                                                          : "is unreachable: " + link.close_reason;
+    states.push_back(fmt::format("{} at {} {}", link.target.name, to_string(link.target.address), state));
+  }
+  return fmt::format("no controller is active ({})", fmt::join(states, "; "));
+}
+
+void ControllerClient::update_subscription() {
+  Link& link = *std::ranges::max_element(links_, {}, &Link::term);
+  if (subscription_.link == &link && subscription_.term == link.term) return;
+  subscription_ = {};
+  if (link.term == 0) return;
+  subscription_ = {&link, link.term};
+  ++request_.id;
+  request_.version = view_.version;
+  request_.cluster_id = view_.get_value(kClusterKey);
+  link.channel->send_message(request_);
+  for (auto& [id, command] : commands_) command.is_sent = false;
+  send_commands();
+}
+
+void ControllerClient::handle_message(Link& link, Message message) {
+  if (const auto* announcement = std::get_if<AnnounceTerm>(&message)) {
+    link.term = announcement->term;
+    return update_subscription();
+  }
+  if (subscription_.link != &link) return;
+  std::visit(Overloaded{[&](RecordPage& page) {
+                          if (page.subscription_id == request_.id) handle_page(std::move(page));
+                        },
+                        [&](const RequestPage& request) {
+                          if (request.subscription_id == request_.id) upload_page();
+                        },
+                        [&](AnnounceDelay& delay) { subscription_.delay = std::move(delay.reason); },
+                        [&](const CommandResult& result) { deliver_result(result); },
+                        [](const auto&) { throw_invalid_input("only a client may send this message"); }},
+             message);
+}
+
+void ControllerClient::handle_page(RecordPage page) {
+  for (auto& [key, record] : page.records)
+    subscription_.received_records.insert_or_assign(key, std::move(record));
+  if (!page.is_last) return subscription_.link->channel->send_message(RequestPage{request_.id});
+  page.records = std::exchange(subscription_.received_records, {});
+  if (page.replaces_view) subtract_view(page.records, view_);
+  for (const auto& [key, record] : page.records) view_.records.insert_or_assign(key, record);
+  view_.version = page.version;
+  request_.released_directory.reset();
+  rejection_.clear();
+  subscription_.is_fresh = true;
+  subscription_.delay.clear();
+  subscription_.link->retry_delay = {};
+  for (const Link& link : links_) abort_link_if_revoked(link);
+  send_commands();
+  update_callback_(std::move(page.records));
+}
+
+// The view does not change until the controller has all of it.
+void ControllerClient::upload_page() {
+  RecordPage page{.subscription_id = request_.id, .version = view_.version};
+  auto entry = view_.records.lower_bound(subscription_.next_upload_key);
+  for (; entry != view_.records.end() && page.records.size() < kMaxPageRecordCount; ++entry)
+    page.records.insert(page.records.end(), *entry);
+  page.is_last = entry == view_.records.end();
+  subscription_.next_upload_key = page.is_last ? "" : entry->first;
+  subscription_.link->channel->send_message(page);
+}
+
+void ControllerClient::confirm_version(const ConfirmVersion& confirmation) {
+  if (subscription_.is_fresh) subscription_.link->channel->send_message(confirmation);
+}
+
+void ControllerClient::send_command(Command command, Duration timeout, ResultCallback callback) {
+  const std::uint64_t id = command.id = ++last_command_id_;
+  set_command_timeout(commands_[id] = {std::move(command), std::move(callback)}, timeout);
+  send_commands();
+}
+
+// A controller that waits for nodes gets no other command, which it would apply long after its timeout.
+void ControllerClient::send_commands() {
+  if (subscription_.link == nullptr) return;
+  for (auto& [id, pending] : commands_) {
+    const bool may_send =
+        subscription_.is_fresh || std::holds_alternative<RebuildStore>(pending.command.request);
+    if (may_send && !std::exchange(pending.is_sent, true))
+      subscription_.link->channel->send_message(pending.command);
+  }
+}
+
+void ControllerClient::set_command_timeout(PendingCommand& pending, Duration timeout) {
+  timers_.cancel_timer(pending.timer);
+  pending.timer = timers_.add_timer(timers_.get_time() + timeout, [this, &pending] {
+    const std::string_view outcome = pending.is_sent ? "; the change may still take effect" : "";
+    deliver_result({pending.command.id, describe_delay().append(outcome)});
+  });
+}
+
+void ControllerClient::deliver_result(const CommandResult& result) {
+  const auto entry = commands_.find(result.id);
+  if (entry == commands_.end()) return;
+  const ResultCallback callback = entry->second.callback;
+  if (result.is_last) {
+    timers_.cancel_timer(entry->second.timer);
+    commands_.erase(entry);
+  } else {
+    // The controller's own timeout ends the wait, unless that controller fails.
+    set_command_timeout(entry->second, 2 * entry->second.command.confirmation_timeout + kMaxRetryDelay);
+  }
+  callback(result);
+}
+
+}  // namespace hst::controller

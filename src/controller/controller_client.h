@@ -1,0 +1,104 @@
+#pragma once
+
+#include "controller/message_channel.h"
+#include "server/timer.h"
+
+namespace hst::controller {
+
+struct ControllerAddress {
+  std::string name;
+  SocketAddress address;
+};
+
+struct ControllerClientConfig {
+  std::vector<ControllerAddress> controllers;
+  Subscribe subscription;  // The client sets `id`, `version` and `cluster_id`.
+  View view;               // The one that a node has saved.
+  // Runs when the view has advanced, with the changed records. The first call follows a fresh read.
+  std::function<void(RecordMap changes)> update_callback;
+};
+
+// Keeps a view current and issues commands, without I/O. It has a link to every controller, so a takeover
+// needs no handshake, and subscribes at the one with the latest term.
+class ControllerClient {
+ public:
+  using ResultCallback = std::function<void(const CommandResult&)>;
+
+  // `endpoint` has the result of configure_endpoint(). It and `timers` must outlive the client.
+  ControllerClient(ControllerClientConfig config, Endpoint& endpoint, server::TimerQueue& timers);
+  ~ControllerClient();
+  ControllerClient(const ControllerClient&) = delete;
+  ControllerClient& operator=(const ControllerClient&) = delete;
+
+  // Call it for each of the endpoint's events.
+  void handle_event(const Event& event);
+  // For the next connection to the controller with that index.
+  void set_address(std::size_t index, const SocketAddress& address) {
+    links_.at(index).target.address = address;
+  }
+  // Aborts the links for good.
+  void close_links();
+
+  const View& get_view() const { return view_; }
+  // Whether it has had a fresh read in the current term of a connected controller.
+  bool is_subscribed() const { return subscription_.is_fresh; }
+  // Why no controller answers, as far as that is known.
+  std::string describe_delay() const;
+  // Why the last link that was closed for this client's identity or view was closed. Empty if none was.
+  const std::string& get_rejection() const { return rejection_; }
+
+  void confirm_version(const ConfirmVersion& confirmation);
+  // Repeats `command` in each term until its last result, and sets its ID. `callback` runs for each result.
+  // The last has an error if no controller has committed it within `timeout`; one may still do so.
+  void send_command(Command command, Duration timeout, ResultCallback callback);
+  bool has_pending_commands() const { return !commands_.empty(); }
+
+ private:
+  struct Link {
+    ControllerAddress target;
+    std::optional<MessageChannel> channel;
+    PeerIdentity identity;
+    std::uint64_t term = 0;
+    Duration retry_delay{};
+    server::TimerQueue::Key retry_timer;
+    std::string close_reason;
+  };
+  struct Subscription {
+    Link* link = nullptr;
+    std::uint64_t term = 0;
+    bool is_fresh = false;
+    RecordMap received_records;  // Of an incomplete update.
+    std::string next_upload_key;
+    std::string delay;
+  };
+  struct PendingCommand {
+    Command command;
+    ResultCallback callback;
+    bool is_sent = false;  // In the current subscription.
+    server::TimerQueue::Key timer;
+  };
+
+  void open_link(Link& link);
+  void handle_close(Link& link, const Closed& closed);
+  void abort_link_if_revoked(const Link& link);
+  void update_subscription();
+  void handle_message(Link& link, Message message);
+  void handle_page(RecordPage page);
+  void upload_page();
+  void send_commands();
+  void set_command_timeout(PendingCommand& pending, Duration timeout);
+  void deliver_result(const CommandResult& result);
+
+  Endpoint& endpoint_;
+  server::TimerQueue& timers_;
+  Subscribe request_;
+  View view_;
+  const std::function<void(RecordMap)> update_callback_;
+  std::vector<Link> links_;
+  Subscription subscription_;
+  std::map<std::uint64_t, PendingCommand> commands_;
+  std::uint64_t last_command_id_ = 0;
+  std::string rejection_;
+};
+
+}  // namespace hst::controller

@@ -1,0 +1,108 @@
+#include "controller/protocol.h"
+
+#include "server/json_codec.h"
+
+// A record is a string, which takes a third of the time of an object.
+template <>
+struct nlohmann::adl_serializer<hst::controller::Record> {
+  static void to_json(json& value, const hst::controller::Record& record) { value = encode_record(record); }
+  static void from_json(const json& value, hst::controller::Record& record) {
+    record = hst::controller::decode_record(value.get_ref<const std::string&>());
+  }
+};
+
+template <>
+struct nlohmann::adl_serializer<hst::ClusterNode> {
+  static void to_json(json& value, const hst::ClusterNode& node) {
+    value = json::array({node.name, hst::controller::encode_node({.node = node})});
+  }
+  static void from_json(const json& value, hst::ClusterNode& node) {
+    node = hst::controller::decode_node(value.at(0).get<std::string>(), value.at(1).get<std::string>()).node;
+  }
+};
+
+namespace hst {
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides, revocations)
+}  // namespace hst
+
+namespace hst::controller {
+namespace {
+
+// In the order of the variants' alternatives.
+constexpr std::string_view kRequestTypes[] = {"change_directory", "publish_nodes", "register_process",
+                                              "rebuild_store"};
+constexpr std::string_view kMessageTypes[] = {"subscribe",       "request_page",  "record_page",
+                                              "confirm_version", "command",       "announce_term",
+                                              "announce_delay",  "command_result"};
+static_assert(std::size(kRequestTypes) == std::variant_size_v<Request>);
+static_assert(std::size(kMessageTypes) == std::variant_size_v<Message>);
+
+// Each client sends a keepalive per second.
+constexpr Duration kLinkTimeout = std::chrono::seconds{6};
+
+template <typename Variant>
+nlohmann::json encode_variant(const Variant& variant, TypeNames type_names) {
+  nlohmann::json object = std::visit([](const auto& body) { return nlohmann::json(body); }, variant);
+  object["type"] = type_names[variant.index()];
+  return object;
+}
+
+template <typename Variant>
+Variant decode_variant(const nlohmann::json& object, TypeNames type_names) {
+  auto variant = make_named_alternative<Variant>(object, type_names);
+  std::visit([&](auto& body) { object.get_to(body); }, variant);
+  return variant;
+}
+
+}  // namespace
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Version, term_id, number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeDirectory, change, clears_overrides)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PublishNodes, nodes, lost_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegisterProcess, name, incarnations, program_version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RebuildStore, lost_nodes)
+
+void to_json(nlohmann::json& value, const Request& request) {
+  value = encode_variant(request, kRequestTypes);
+}
+void from_json(const nlohmann::json& value, Request& request) {
+  request = decode_variant<Request>(value, kRequestTypes);
+}
+
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Subscribe, id, version, cluster_id, prefixes, process,
+                                                released_directory)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RequestPage, subscription_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecordPage, subscription_id, records, is_last, version,
+                                                replaces_view)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ConfirmVersion, version, is_saved, affected_number)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Command, id, request, confirmation_timeout, needs_every_node,
+                                                awaited_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AnnounceTerm, term)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AnnounceDelay, reason)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CommandResult, id, error, is_last, override_count,
+                                                revocation_count, unconfirmed_nodes, affected_nodes,
+                                                revoked_nodes)
+
+EndpointConfig configure_endpoint(EndpointConfig config) {
+  config.liveness_timeout = kLinkTimeout;
+  config.final_offset_timeout = std::chrono::milliseconds{1};  // Every message may be repeated.
+  config.peer_filter = [](const std::string&) { return false; };
+  return config;
+}
+
+std::vector<std::string> list_tool_prefixes() {
+  return {std::string{kNodePrefix}, make_key(kRevocationPrefix, make_key_revocation(""))};
+}
+
+std::string encode_request(const Request& request) { return format_json_line(request); }
+
+std::string encode_message(const Message& message) {
+  return format_json_line(encode_variant(message, kMessageTypes));
+}
+
+Message decode_message(std::string_view line) {
+  return decode_json_line(
+      line, [](const nlohmann::json& object) { return decode_variant<Message>(object, kMessageTypes); });
+}
+
+}  // namespace hst::controller

@@ -1,0 +1,99 @@
+// The messages between a controller and its clients: one JSON object per line, on an HST connection.
+#pragma once
+
+#include <optional>
+
+#include "controller/requests.h"
+#include "hst/endpoint_config.h"
+
+namespace hst::controller {
+
+// Bounds the time that one message takes in a node's event loop.
+inline constexpr std::size_t kMaxPageRecordCount = 1000;
+
+// For both sides of a link.
+EndpointConfig configure_endpoint(EndpointConfig config);
+
+// The keys that a client needs to reach the nodes and to distrust revoked ones. A consumer reads only these.
+std::vector<std::string> list_tool_prefixes();
+
+// --- To a controller
+
+// Presents the client's version, and replaces its earlier subscription. The first update is a fresh read.
+struct Subscribe {
+  std::uint64_t id = 0;
+  Version version;
+  std::string cluster_id;             // Empty without a view.
+  std::vector<std::string> prefixes;  // Of the keys to send. A node gets all that it may read.
+  RegisterProcess process;            // Only a node sets it. Its certificate must have that name.
+  // What a node without a view has read from the files of a release without a controller.
+  std::optional<DirectoryChange> released_directory;
+};
+
+// Asks for the next RecordPage, in either direction. A controller sends it to rebuild its store.
+struct RequestPage {
+  std::uint64_t subscription_id = 0;
+};
+
+// An update, or a node's view, consists of pages. It takes effect as a whole.
+struct RecordPage {
+  std::uint64_t subscription_id = 0;
+  RecordMap records;
+  bool is_last = true;
+  // The last page has these.
+  Version version;
+  bool replaces_view = false;
+};
+
+// From a node.
+struct ConfirmVersion {
+  Version version;        // The node acts on it.
+  bool is_saved = false;  // It is on the node's disk.
+  // The last version that changed the override of an account with sessions on the node.
+  std::uint64_t affected_number = 0;
+};
+
+// Answered with CommandResult: once if it is refused, and otherwise at its commit and when the nodes have it.
+struct Command {
+  std::uint64_t id = 0;
+  Request request;
+  Duration confirmation_timeout{};
+  // Whether every member must save the change. Otherwise the connected ones must apply it.
+  bool needs_every_node = false;
+  std::optional<std::vector<std::string>> awaited_nodes;  // Restricts both.
+};
+
+// --- From a controller
+
+// Sent on each new link, and at each change. A subscription ends with its term.
+struct AnnounceTerm {
+  std::uint64_t term = 0;  // Zero for a standby.
+};
+
+// Why a subscription has no answer yet.
+struct AnnounceDelay {
+  std::string reason;
+};
+
+struct CommandResult {
+  std::uint64_t id = 0;
+  std::string error;  // Empty once the command has committed.
+  bool is_last = true;
+  // Those of the state after the command's batch.
+  std::uint64_t override_count = 0;
+  std::uint64_t revocation_count = 0;
+  // The last result has these.
+  std::vector<std::string> unconfirmed_nodes;
+  std::vector<std::string> affected_nodes;  // See ConfirmVersion. It may have further nodes.
+  std::vector<std::string> revoked_nodes;   // Their certificates are revoked, so they confirm nothing.
+};
+
+using Message = std::variant<Subscribe, RequestPage, RecordPage, ConfirmVersion, Command, AnnounceTerm,
+                             AnnounceDelay, CommandResult>;
+
+// Lines exclude the newline. The decoder throws Error.
+std::string encode_request(const Request& request);
+std::string encode_message(const Message& message);
+Message decode_message(std::string_view line);
+
+}  // namespace hst::controller

@@ -1,0 +1,80 @@
+#pragma once
+
+#include <list>
+
+#include "controller/cluster_state.h"
+#include "controller/message_channel.h"
+#include "server/timer.h"
+
+namespace hst::controller {
+
+// A controller's side of a link.
+struct ClientLink {
+  MessageChannel channel;
+  PeerIdentity identity;
+  Subscribe subscription;  // Its `id` is zero without one.
+  std::string announced_delay;
+
+  // Empty unless a node has subscribed.
+  const std::string& get_node_name() const { return subscription.process.name; }
+};
+
+// Sends the committed records of one term to its subscribers, and tells commands when the nodes have them.
+class Publisher {
+ public:
+  // Both must outlive the publisher.
+  Publisher(const ClusterState& state, server::TimerQueue& timers) : state_(state), timers_(timers) {}
+  ~Publisher();
+  Publisher(const Publisher&) = delete;
+  Publisher& operator=(const Publisher&) = delete;
+
+  // `link` has had its fresh read. It must exist until remove_link().
+  void add_subscriber(ClientLink& link);
+  // Ends its subscription and its commands.
+  void remove_link(const ClientLink& link);
+  void handle_page_request(const ClientLink& link);
+  void handle_confirmation(const ClientLink& link, const ConfirmVersion& confirmation);
+  // Sends every pending update. The whole state must have committed.
+  void send_updates();
+  // The node of `link` has lost it, because the last commit has revoked its certificate.
+  void exclude_revoked_node(const ClientLink& link) { revoked_nodes_.insert(link.get_node_name()); }
+  // Sends both results of `command`, which has committed. `link` must exist until remove_link().
+  void report_commit(ClientLink& link, const Command& command);
+
+ private:
+  struct Subscriber {
+    ClientLink* link = nullptr;
+    std::pair<std::uint64_t, std::string> next_position;  // In ClusterState::CommitOrder.
+    bool replaces_view = false;
+    bool owes_last_page = true;  // Even an empty one.
+    bool awaits_page_request = false;
+    ConfirmVersion confirmation;
+  };
+  struct PendingCommand {
+    ClientLink* link = nullptr;
+    CommandResult result;
+    std::uint64_t commit_number = 0;
+    bool needs_every_node = false;
+    std::set<std::string, std::less<>> awaited_nodes;
+    server::TimerQueue::Key timer;
+  };
+  using CommandIterator = std::list<PendingCommand>::iterator;
+
+  void send_page(Subscriber& subscriber) const;
+  const Subscriber* find_node(const std::string& name) const;
+  bool has_confirmed(const std::string& name, const PendingCommand& command) const;
+  // Finishes the commands that have waited only for `name`.
+  void update_commands(const std::string& name);
+  void finish_command(CommandIterator command);
+
+  const ClusterState& state_;
+  server::TimerQueue& timers_;
+  std::map<ConnectionHandle, Subscriber> subscribers_;
+  std::map<std::string, ConnectionHandle> node_handles_;  // Of each node's latest subscription.
+  std::set<ConnectionHandle> due_handles_;
+  std::uint64_t published_number_ = 0;
+  std::set<std::string> revoked_nodes_;
+  std::list<PendingCommand> commands_;
+};
+
+}  // namespace hst::controller

@@ -1,0 +1,181 @@
+#include "controller/records.h"
+
+#include <fmt/format.h>
+
+#include <algorithm>
+#include <array>
+#include <charconv>
+
+#include "support/errors.h"
+
+namespace hst::controller {
+namespace {
+
+// In the order of MemberState and NodeRole.
+constexpr std::array<std::string_view, 4> kStateNames{"serving", "maintenance", "draining", "removed"};
+constexpr std::array<std::string_view, 2> kRoleNames{"admission", "gateway"};
+constexpr std::array kSharedAddressKinds{AddressKind::kControl, AddressKind::kPublic, AddressKind::kPeer};
+
+// Reads fields that each end with a space. The remainder may contain spaces.
+class FieldReader {
+ public:
+  explicit FieldReader(std::string_view text) : text_(text), remainder_(text) {}
+
+  std::string_view read_field() {
+    const std::size_t size = remainder_.find(' ');
+    if (size == std::string_view::npos) throw_malformed_record();
+    return std::exchange(remainder_, remainder_.substr(size + 1)).substr(0, size);
+  }
+
+  template <typename Number = std::uint64_t>
+  Number read_number() {
+    const std::string_view field = read_field();
+    Number number{};
+    const auto [end, error] = std::from_chars(field.data(), field.data() + field.size(), number);
+    if (error != std::errc{} || end != field.data() + field.size()) throw_malformed_record();
+    return number;
+  }
+
+  template <typename Enum>
+  Enum read_choice(std::span<const std::string_view> names) {
+    const auto name = std::ranges::find(names, read_field());
+    if (name == names.end()) throw_malformed_record();
+    return static_cast<Enum>(name - names.begin());
+  }
+
+  std::string get_remainder() const { return std::string{remainder_}; }
+
+  [[noreturn]] void throw_malformed_record() const {
+    throw_invalid_input("malformed record {:.200?}", text_);
+  }
+
+ private:
+  std::string_view text_;
+  std::string_view remainder_;
+};
+
+}  // namespace
+
+std::string_view get_sole_reader(std::string_view key) {
+  return key.starts_with(kProcessPrefix) ? key.substr(kProcessPrefix.size()) : std::string_view{};
+}
+
+std::string encode_record(const Record& record) {
+  return fmt::format("{} {} {} {}", record.origin.term_id, record.origin.number, record.commit_number,
+                     record.value);
+}
+
+Record decode_record(std::string_view text) {
+  FieldReader reader{text};
+  const Version origin{reader.read_number(), reader.read_number()};
+  const std::uint64_t commit_number = reader.read_number();
+  return {reader.get_remainder(), origin, commit_number};
+}
+
+std::string make_term_key(std::uint64_t term_id) { return make_key(kTermPrefix, std::to_string(term_id)); }
+
+std::string encode_term(const TermRecord& term) {
+  return fmt::format("{} {:d} ", term.last_number, term.is_rebuilt);
+}
+
+TermRecord decode_term(std::string_view value) {
+  FieldReader reader{value};
+  return {reader.read_number(), reader.read_number() != 0};
+}
+
+std::string encode_node(const NodeRecord& record) {
+  const ClusterNode& node = record.node;
+  std::string text = fmt::format("{} {} {} {} ", kStateNames.at(static_cast<std::size_t>(record.state)),
+                                 record.index, to_string(node.role), node.weight);
+  for (const AddressKind kind : kSharedAddressKinds) text += node.format_address(kind) + ' ';
+  return text + node.failure_domain;
+}
+
+NodeRecord decode_node(std::string_view name, std::string_view value) {
+  FieldReader reader{value};
+  NodeRecord record{reader.read_choice<MemberState>(kStateNames),
+                    reader.read_number(),
+                    {.name = std::string{name},
+                     .role = reader.read_choice<NodeRole>(kRoleNames),
+                     .weight = reader.read_number<double>()}};
+  if (!(record.node.weight > 0)) reader.throw_malformed_record();
+  for (const AddressKind kind : kSharedAddressKinds) {
+    if (const std::string address{reader.read_field()}; has_host_name(address)) {
+      record.node.set_named_address(kind, {.text = address});
+    } else {
+      record.node.set_address(kind, parse_address(address));
+    }
+  }
+  record.node.failure_domain = reader.get_remainder();
+  return record;
+}
+
+std::string encode_process(const ProcessRecord& record) {
+  return fmt::format("{} {:d} {}", record.incarnation, record.has_old_disk, record.program_version);
+}
+
+ProcessRecord decode_process(std::string_view value) {
+  FieldReader reader{value};
+  return {reader.read_number(), reader.read_number() != 0, reader.get_remainder()};
+}
+
+std::string_view View::get_value(std::string_view key) const {
+  const auto entry = records.find(key);
+  return entry == records.end() ? std::string_view{} : entry->second.value;
+}
+
+bool View::includes_version(const Version& other) const {
+  if (other == Version{}) return true;
+  if (other.term_id == version.term_id) return other.number <= version.number;
+  const std::string_view term = get_value(make_term_key(other.term_id));
+  return !term.empty() && other.number <= decode_term(term).last_number;
+}
+
+bool View::descends_from(const Version& other) const {
+  const std::string_view term = get_value(make_term_key(other.term_id));
+  return includes_version(other) && (term.empty() || !decode_term(term).is_rebuilt);
+}
+
+bool View::is_certificate_revoked(const PeerIdentity& identity) const {
+  return std::ranges::any_of(identity.list_chain_fingerprints(), [this](const std::string& fingerprint) {
+    return !get_value(make_key(kRevocationPrefix, make_key_revocation(fingerprint))).empty();
+  });
+}
+
+DirectoryChange DirectoryDecoder::decode_changes(const RecordMap& changes) {
+  DirectoryChange change;
+  bool have_members_changed = false;
+  for (const auto& [key, record] : changes) {
+    if (key.starts_with(kOverridePrefix)) change.overrides[key.substr(kOverridePrefix.size())] = record.value;
+    if (key.starts_with(kRevocationPrefix))
+      change.revocations[key.substr(kRevocationPrefix.size())] = !record.value.empty();
+    if (!key.starts_with(kNodePrefix)) continue;
+    const std::string name = key.substr(kNodePrefix.size());
+    NodeRecord node =
+        record.value.empty() ? NodeRecord{MemberState::kRemoved} : decode_node(name, record.value);
+    NodeRecord& previous = nodes_.try_emplace(name, NodeRecord{MemberState::kRemoved}).first->second;
+    have_members_changed |=
+        node.index != previous.index || node.node != previous.node ||
+        (node.state == MemberState::kRemoved) != (previous.state == MemberState::kRemoved);
+    change.drain_marks[name] =
+        node.state == MemberState::kDraining || node.state == MemberState::kMaintenance;
+    change.drain_marks[make_keep_logs_mark(name)] = node.state == MemberState::kMaintenance;
+    previous = std::move(node);
+  }
+  if (!have_members_changed) return change;
+  std::vector<const NodeRecord*> members;
+  for (const auto& [name, record] : nodes_) {
+    if (record.state != MemberState::kRemoved) members.push_back(&record);
+  }
+  std::ranges::stable_sort(members, {}, &NodeRecord::index);
+  change.members.emplace();
+  for (const NodeRecord* member : members) change.members->push_back(member->node);
+  return change;
+}
+
+bool DirectoryDecoder::is_removed(std::string_view name) const {
+  const auto entry = nodes_.find(name);
+  return entry != nodes_.end() && entry->second.state == MemberState::kRemoved;
+}
+
+}  // namespace hst::controller

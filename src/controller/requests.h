@@ -1,0 +1,38 @@
+// The requests that change a ClusterState. Each may be repeated.
+#pragma once
+
+#include <string>
+#include <variant>
+#include <vector>
+
+#include "controller/records.h"
+
+namespace hst::controller {
+
+// It ignores `change.members`.
+struct ChangeDirectory {
+  DirectoryChange change;
+  bool clears_overrides = false;  // Deletes every override that `change` does not set.
+};
+
+// Replaces the list of members. Those that stay keep their states.
+struct PublishNodes {
+  std::vector<ClusterNode> nodes;
+  std::vector<std::string> lost_nodes;  // They may be removed without a drain.
+};
+
+struct RegisterProcess {
+  std::string name;
+  // The latest ones on the node's disk, which has synced them. The last is that of this process.
+  std::vector<std::uint64_t> incarnations;
+  std::string program_version;
+};
+
+// Changes no record. It lets a term answer although `lost_nodes` have not presented their versions.
+struct RebuildStore {
+  std::vector<std::string> lost_nodes;
+};
+
+using Request = std::variant<ChangeDirectory, PublishNodes, RegisterProcess, RebuildStore>;
+
+}  // namespace hst::controller

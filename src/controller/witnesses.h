@@ -1,0 +1,27 @@
+// When a term may answer, and what the first term of a cluster records.
+#pragma once
+
+#include "controller/cluster_state.h"
+#include "controller/protocol.h"
+
+namespace hst::controller {
+
+// The subscriptions that the nodes have presented in a term, by node name.
+using Witnesses = std::map<std::string, const Subscribe*>;
+
+// Returns the members to wait for, or none if the term may answer: nodes of two failure domains, or of the
+// only one, have presented a view, or every node has answered. A node without a view proves nothing, unless
+// `is_new_cluster`.
+std::vector<std::string> list_awaited_nodes(const std::vector<ClusterNode>& members,
+                                            const Witnesses& witnesses,
+                                            const std::vector<std::string>& lost_nodes, bool is_new_cluster);
+
+// Merges what the nodes and the controller's machine (`own_directory`) have from a release without a
+// controller. It has every revocation that any node has, and the marks and overrides of at least half of
+// the nodes. Entries that name no member are dropped.
+DirectoryChange merge_released_directories(const DirectoryState& own_directory, const Witnesses& witnesses);
+
+// Returns the change that turns a directory without marks, overrides and revocations into `state`.
+DirectoryChange describe_directory(const DirectoryState& state);
+
+}  // namespace hst::controller

@@ -1,0 +1,9 @@
+#pragma once
+
+#include "support/command.h"
+
+namespace hst {
+
+Command make_controller_command();
+
+}  // namespace hst
