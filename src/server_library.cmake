@@ -19,7 +19,7 @@ hst_add_layer(server hst_support absl::btree absl::flat_hash_map absl::inlined_v
 hst_add_layer(metadata hst_support)
 target_link_libraries(hst_metadata PRIVATE OpenSSL::SSL PkgConfig::httplib SQLite::SQLite3)
 hst_add_layer(migration hst_metadata hst_server)
-hst_add_layer(controller hst_metadata hst_server)
+hst_add_layer(controller hst_migration)
 hst_add_layer(cluster hst_controller)
 # The layout of the classes in httplib.h depends on definitions that come with its target.
 target_link_libraries(hst_cluster PUBLIC PkgConfig::httplib PRIVATE OpenSSL::SSL)

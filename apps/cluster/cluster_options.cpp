@@ -13,6 +13,7 @@ namespace hst {
 namespace {
 
 constexpr std::uint64_t kMaxNodesPerRole = 10'000;
+constexpr std::size_t kReplicatedControllerCount = 3;
 
 void check_node_count(std::string_view option, std::optional<std::uint64_t> count) {
   if (count && (*count == 0 || *count > kMaxNodesPerRole)) {
@@ -95,15 +96,33 @@ std::uint16_t choose_controller_port(const ClusterConfig& cluster, PortReservati
   return *used_ports.begin() > kFirstUnprivilegedPort ? *used_ports.begin() - 1 : *used_ports.rbegin() + 1;
 }
 
-ClusterConfig add_missing_controller(ClusterConfig cluster, PortReservation& ports) {
-  if (!cluster.controllers.empty()) return cluster;
-  const std::uint16_t port = choose_controller_port(cluster, ports);
-  ClusterNode controller = make_cluster_controller(0, {});
-  for (const AddressKind kind : {AddressKind::kControl, AddressKind::kListen}) {
-    const std::string address = cluster.nodes.front().format_address(kind);
-    controller.set_named_address(kind, {fmt::format("{}:{}", address.substr(0, address.rfind(':')), port)});
+std::string remove_port(const std::string& address) { return address.substr(0, address.rfind(':')); }
+
+// The first node of each host, for up to `max_count` hosts.
+std::vector<ClusterNode> select_nodes_on_distinct_hosts(const std::vector<ClusterNode>& nodes,
+                                                        std::size_t max_count) {
+  std::vector<ClusterNode> selected_nodes;
+  std::set<std::string> hosts;
+  for (const ClusterNode& node : nodes) {
+    if (hosts.size() < max_count &&
+        hosts.insert(remove_port(node.format_address(AddressKind::kControl))).second)
+      selected_nodes.push_back(node);
   }
-  return add_cluster_controller(cluster.path, controller);
+  return selected_nodes;
+}
+
+// Adds one controller on the host of each of `neighbors`.
+ClusterConfig add_controllers(ClusterConfig cluster, const std::vector<ClusterNode>& neighbors,
+                              PortReservation& ports) {
+  const std::uint16_t port = choose_controller_port(cluster, ports);
+  for (const ClusterNode& neighbor : neighbors) {
+    ClusterNode controller = make_cluster_controller(cluster.controllers.size(), {});
+    for (const AddressKind kind : {AddressKind::kControl, AddressKind::kListen})
+      controller.set_named_address(kind,
+                                   {fmt::format("{}:{}", remove_port(neighbor.format_address(kind)), port)});
+    cluster = add_cluster_controller(cluster.path, controller);
+  }
+  return cluster;
 }
 
 }  // namespace
@@ -129,7 +148,7 @@ ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_nod
     ClusterConfig cluster = load_cluster_file(get_cluster_path());
     check_agreement(*this, cluster);
     check_earlier_nodes(cluster);
-    return add_missing_controller(std::move(cluster), ports);
+    return cluster.controllers.empty() ? add_controllers(cluster, {cluster.nodes.front()}, ports) : cluster;
   }
   std::vector<ClusterNode> nodes;
   for (const auto& [role, count] : {std::pair{NodeRole::kAdmission, admission_count.value_or(1)},
@@ -143,7 +162,10 @@ ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_nod
       fmt::format("{}\nliveness_timeout = \"{}\"\n", program_line,
                   format_duration(liveness_timeout.value_or(EndpointConfig{}.liveness_timeout)));
   if (replica_count) settings += fmt::format("replica_count = {}\n", *replica_count);
-  return add_missing_controller(write_cluster_file(get_cluster_path(), nodes, settings), ports);
+  std::vector<ClusterNode> neighbors = select_nodes_on_distinct_hosts(nodes, kReplicatedControllerCount);
+  // Two controllers would tolerate no failure either.
+  if (neighbors.size() < kReplicatedControllerCount) neighbors.resize(1);
+  return add_controllers(write_cluster_file(get_cluster_path(), nodes, settings), neighbors, ports);
 }
 
 void initialize_cluster(const ClusterConfig& cluster, Duration certificate_validity) {

@@ -78,8 +78,8 @@ Command make_init_command() {
       .summary = "Create a cluster file and credentials, or rotate credentials",
       .details =
           "Existing files are kept: after adding a node to cluster.toml, run it again to issue the node's\n"
-          "credentials, and then \"hst ctl publish\". A cluster file without a controller gains "
-          "controller-0.\n"
+          "credentials, and then \"hst ctl publish\". A cluster file without a controller gains one.\n"
+          "A new file with three or more --hosts gets three, whose hosts need the program etcd.\n"
           "After a rotation, copy the credentials to the hosts and send each node SIGHUP.\n\n"
           "Example:\n  hst init --directory venue --hosts '192.0.2.[1-4]' --admissions 2 --gateways 14",
       .options = options->cluster.bind_options(

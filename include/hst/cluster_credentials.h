@@ -29,6 +29,10 @@ std::shared_ptr<const Credentials> load_operator_credentials(const ClusterConfig
 std::shared_ptr<const Credentials> load_feed_credentials(const ClusterConfig& cluster);
 // Anonymous: needs only the authority certificate.
 std::shared_ptr<const Credentials> load_terminal_credentials(const ClusterConfig& cluster);
+// The files of the etcd that several controllers run. etcd admits every certificate of its authority, so that
+// is not the cluster's.
+std::filesystem::path get_etcd_authority_path(const ClusterConfig& cluster);
+std::filesystem::path get_etcd_identity_path(const ClusterConfig& cluster, std::string_view controller_name);
 Secret load_status_secret(const ClusterConfig& cluster, std::string_view name);
 // The first key signs logon tokens. A token is valid under any of them.
 std::vector<Secret> load_token_keys(const ClusterConfig& cluster);

@@ -24,16 +24,18 @@ struct ClusterConfig {
   std::filesystem::path path;
   std::filesystem::path credentials_directory;
   std::filesystem::path directory_file;  // Only the migration reads it.
-  std::optional<EtcdConfig> etcd;  // The controllers' store. Without it, the one controller uses SQLite.
+  std::optional<EtcdConfig> etcd;        // The controllers' store, if it is an etcd that they do not run.
   NodeSettings settings;
   TomlValue application_settings = TomlValue::parse_text("", "");  // The [application] table.
   std::vector<ClusterNode> nodes;
-  // Each has a name, a control_address, a listen_address, and its data_directory as log_directory.
+  // Each has a name, a control_address, a listen_address, its data_directory as log_directory, and
+  // its etcd_peer_port in peer_address.
   std::vector<ClusterNode> controllers;
 
   // Throws Error for an unknown `name`.
   const ClusterNode& get_node(std::string_view name) const;
   std::vector<ClusterNode> get_nodes(NodeRole role) const;
+  bool runs_etcd_members() const { return controllers.size() > 1 && !etcd; }
   // Both throw Error if the file has no such controller.
   const std::vector<ClusterNode>& require_controllers() const;
   std::size_t get_controller_index(std::string_view name) const;

@@ -89,31 +89,55 @@ std::vector<Secret> read_secrets(const Path& path) {
   return secrets;
 }
 
-void create_missing_authority(const Path& directory) {
+void create_missing_authority(const Path& directory, const std::string& name) {
   if (std::filesystem::create_directories(directory)) {
     std::filesystem::permissions(directory, std::filesystem::perms::owner_all);
   }
   if (exists(directory / kAuthorityCertificateFile) || exists(directory / kAuthorityKeyFile)) return;
-  const CertifiedKey authority = create_authority("HST cluster authority", kAuthorityValidity);
+  const CertifiedKey authority = create_authority(name, kAuthorityValidity);
   write_file_atomically(directory / kAuthorityKeyFile, authority.private_key_pem, kSecretFileMode);
   write_file_atomically(directory / kAuthorityCertificateFile, authority.certificate_pem);
 }
 
-void write_identity(const ClusterConfig& cluster, const PeerIdentity& identity, Duration validity) {
-  const Path authority_key_path = cluster.credentials_directory / kAuthorityKeyFile;
+struct IdentityFile {
+  PeerIdentity identity;
+  Path path;
+  Path authority_directory;
+};
+
+// Without its port, and without the brackets of an IPv6 address.
+std::string get_host(const std::string& address) {
+  const std::size_t bracket_size = address.starts_with('[') ? 1 : 0;
+  return address.substr(bracket_size, address.rfind(':') - 2 * bracket_size);
+}
+
+std::vector<IdentityFile> list_identity_files(const ClusterConfig& cluster) {
+  std::vector<IdentityFile> files;
+  for (const PeerIdentity& identity : list_identities(cluster))
+    files.push_back({identity, get_identity_path(cluster, identity), cluster.credentials_directory});
+  if (!cluster.runs_etcd_members()) return files;
+  for (const ClusterNode& controller : cluster.controllers) {
+    files.push_back(
+        {{PeerRole::kServer, controller.name, {get_host(controller.format_address(AddressKind::kControl))}},
+         get_etcd_identity_path(cluster, controller.name),
+         get_etcd_authority_path(cluster).parent_path()});
+  }
+  return files;
+}
+
+void write_identity(const IdentityFile& file, Duration validity) {
+  const Path authority_key_path = file.authority_directory / kAuthorityKeyFile;
   if (!exists(authority_key_path)) {
     throw_invalid_input(
         "cannot issue {} without {}; run this command on the machine that has that key, or get the "
         "certificate from your own authority",
-        get_identity_path(cluster, identity).string(), authority_key_path.string());
+        file.path.string(), authority_key_path.string());
   }
-  const CertifiedKey authority{
-      read_credential_file(cluster.credentials_directory / kAuthorityCertificateFile),
-      read_file(authority_key_path)};
+  const CertifiedKey authority{read_credential_file(file.authority_directory / kAuthorityCertificateFile),
+                               read_file(authority_key_path)};
   const CertifiedKey key =
-      issue_certificate(authority, identity, std::chrono::ceil<std::chrono::seconds>(validity));
-  write_file_atomically(get_identity_path(cluster, identity), key.certificate_pem + key.private_key_pem,
-                        kSecretFileMode);
+      issue_certificate(authority, file.identity, std::chrono::ceil<std::chrono::seconds>(validity));
+  write_file_atomically(file.path, key.certificate_pem + key.private_key_pem, kSecretFileMode);
 }
 
 std::shared_ptr<const Credentials> load_credentials(const ClusterConfig& cluster,
@@ -140,13 +164,17 @@ std::shared_ptr<const Credentials> load_credentials(const ClusterConfig& cluster
 }  // namespace
 
 bool has_credentials(const ClusterConfig& cluster) {
-  return exists(cluster.credentials_directory / kAuthorityCertificateFile);
+  // The authority may be about to be replaced.
+  return exists(cluster.credentials_directory / kAuthorityCertificateFile) ||
+         exists(cluster.credentials_directory / "nodes");
 }
 
 void create_missing_credentials(const ClusterConfig& cluster, Duration validity) {
-  create_missing_authority(cluster.credentials_directory);
-  for (const PeerIdentity& identity : list_identities(cluster)) {
-    if (!exists(get_identity_path(cluster, identity))) write_identity(cluster, identity, validity);
+  create_missing_authority(cluster.credentials_directory, "HST cluster authority");
+  if (cluster.runs_etcd_members())
+    create_missing_authority(get_etcd_authority_path(cluster).parent_path(), "HST etcd authority");
+  for (const IdentityFile& file : list_identity_files(cluster)) {
+    if (!exists(file.path)) write_identity(file, validity);
   }
   for (const std::string& name : list_server_names(cluster)) {
     const Path path = get_status_secret_path(cluster, name);
@@ -157,7 +185,7 @@ void create_missing_credentials(const ClusterConfig& cluster, Duration validity)
 }
 
 void rotate_certificates(const ClusterConfig& cluster, Duration validity) {
-  for (const PeerIdentity& identity : list_identities(cluster)) write_identity(cluster, identity, validity);
+  for (const IdentityFile& file : list_identity_files(cluster)) write_identity(file, validity);
 }
 
 // The file lists the current, the next and the previous key.
@@ -219,6 +247,14 @@ std::shared_ptr<const Credentials> load_feed_credentials(const ClusterConfig& cl
 
 std::shared_ptr<const Credentials> load_terminal_credentials(const ClusterConfig& cluster) {
   return load_credentials(cluster, {});
+}
+
+Path get_etcd_authority_path(const ClusterConfig& cluster) {
+  return cluster.credentials_directory / "etcd" / kAuthorityCertificateFile;
+}
+
+Path get_etcd_identity_path(const ClusterConfig& cluster, std::string_view controller_name) {
+  return cluster.credentials_directory / "etcd" / "members" / fmt::format("{}.pem", controller_name);
 }
 
 Secret load_status_secret(const ClusterConfig& cluster, std::string_view name) {

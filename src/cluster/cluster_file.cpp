@@ -86,6 +86,14 @@ ClusterNode read_node(const TomlValue& table, const Path& base_directory) {
   return node;
 }
 
+// Far from the ports of nodes, which are usually consecutive. The controller's host name need not resolve.
+std::uint16_t get_default_etcd_peer_port(const ClusterNode& controller) {
+  constexpr int kPortOffset = 1000;
+  const std::string address = controller.format_address(AddressKind::kControl);
+  const int port = std::stoi(address.substr(address.rfind(':') + 1));
+  return static_cast<std::uint16_t>(port + (port + kPortOffset <= UINT16_MAX ? kPortOffset : -kPortOffset));
+}
+
 void read_controller(const TomlValue& table, ClusterConfig& cluster) {
   ClusterNode controller{.name = read_node_name(table.get("name"))};
   read_address(table.get("address"), AddressKind::kControl, controller);
@@ -107,8 +115,9 @@ void read_controller(const TomlValue& table, ClusterConfig& cluster) {
       }
     }
   }
-  if (!cluster.controllers.empty() && !cluster.etcd)
-    table.fail("several controllers need a shared store; add an [etcd] table, or keep one controller");
+  const auto peer_port = table.find("etcd_peer_port");
+  controller.peer_address.port = peer_port ? static_cast<std::uint16_t>(peer_port->as_integer(1, UINT16_MAX))
+                                           : get_default_etcd_peer_port(controller);
   cluster.controllers.push_back(std::move(controller));
 }
 
@@ -163,6 +172,9 @@ std::string format_controller(const ClusterNode& controller) {
     text += fmt::format("listen_address = {}\n", quote_toml(listen_address));
   if (controller.log_directory != get_default_log_directory(controller.name))
     text += fmt::format("data_directory = {}\n", quote_toml(controller.log_directory.string()));
+  if (const std::uint16_t port = controller.peer_address.port;
+      port != 0 && port != get_default_etcd_peer_port(controller))
+    text += fmt::format("etcd_peer_port = {}\n", port);
   return text;
 }
 

@@ -19,7 +19,7 @@ class DirectoryWatcher {
     // For a node, its entry in the cluster file. Its view is then saved in its log_directory.
     const ClusterNode* node = nullptr;
     // Runs if that view is empty. See controller::Subscribe::released_directory.
-    std::function<std::optional<DirectoryChange>()> read_released_directory;
+    std::function<ImportedEntries()> read_released_directory;
     // A tool gets the members, their drain marks, the revoked keys, and the entries of this account.
     std::string account;
     // Runs on the loop after each change of get_directory(), from the first fresh read on. Returns whether

@@ -200,7 +200,7 @@ std::vector<ClusterNode> Controller::list_members() const {
   for (const auto& [name, record] : term_->state.get_nodes()) {
     if (record.state != MemberState::kRemoved) members.push_back(record.node);
   }
-  return members.empty() ? config_.initial_directory.members : members;
+  return members.empty() ? config_.initial_nodes : members;
 }
 
 // An old store may lack a node that the cluster file has.
@@ -212,7 +212,7 @@ Witnesses Controller::list_witnesses() const {
     const std::string& name = link.get_node_name();
     if (state.get_nodes().contains(name)
             ? state.find_member(name) != nullptr
-            : std::ranges::count(config_.initial_directory.members, name, &ClusterNode::name) > 0) {
+            : std::ranges::count(config_.initial_nodes, name, &ClusterNode::name) > 0) {
       witnesses[name] = &link.subscription;
     }
   }
@@ -282,14 +282,16 @@ void Controller::merge_upload() {
 }
 
 void Controller::create_cluster() {
-  const DirectoryChange entries = merge_released_directories(config_.initial_directory, list_witnesses());
-  log_info("cluster created", {{"node_count", config_.initial_directory.members.size()},
+  const DirectoryChange entries = merge_released_directories(
+      config_.read_released_store ? config_.read_released_store() : ImportedStore{}, config_.initial_nodes,
+      list_witnesses());
+  log_info("cluster created", {{"node_count", config_.initial_nodes.size()},
                                {"drain_mark_count", entries.drain_marks.size()},
                                {"override_count", entries.overrides.size()},
                                {"revocation_count", entries.revocations.size()}});
   term_keeper_.stage_changes({{std::string{kClusterKey}, {fmt::format("{:016x}", generate_id())}}});
   for (const Request& request :
-       {Request{PublishNodes{config_.initial_directory.members}}, Request{ChangeDirectory{entries}}}) {
+       {Request{PublishNodes{config_.initial_nodes}}, Request{ChangeDirectory{entries}}}) {
     if (const auto refusal = stage_request(request))
       throw_invalid_input("cannot record the initial directory: {}", refusal->reason);
   }

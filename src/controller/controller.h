@@ -11,9 +11,9 @@ namespace hst::controller {
 struct ControllerConfig {
   std::size_t controller_index = 0;
   std::size_t controller_count = 1;
-  // The directory of a cluster that has no records yet: the cluster file's nodes, and what a release without
-  // a controller has left on this machine.
-  DirectoryState initial_directory;
+  std::vector<ClusterNode> initial_nodes;  // The members of a cluster that has no records yet.
+  // If set, it runs before those records are written. It may block, and its exceptions propagate.
+  std::function<ImportedStore()> read_released_store;
   ServerSettings settings;  // For the names of the operators and consumers.
   EndpointConfig endpoint;
   std::function<TimePoint()> clock;  // As in ServerConfig.

@@ -139,7 +139,7 @@ void ControllerClient::handle_page(RecordPage page) {
   if (page.replaces_view) subtract_view(page.records, view_);
   for (const auto& [key, record] : page.records) view_.records.insert_or_assign(key, record);
   view_.version = page.version;
-  request_.released_directory.reset();
+  request_.released_directory.clear();
   rejection_.clear();
   subscription_.is_fresh = true;
   subscription_.delay.clear();

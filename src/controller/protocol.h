@@ -5,6 +5,7 @@
 
 #include "controller/requests.h"
 #include "hst/endpoint_config.h"
+#include "migration/imported_entries.h"
 
 namespace hst::controller {
 
@@ -27,7 +28,7 @@ struct Subscribe {
   std::vector<std::string> prefixes;  // Of the keys to send. A node gets all that it may read.
   RegisterProcess process;            // Only a node sets it. Its certificate must have that name.
   // What a node without a view has read from the files of a release without a controller.
-  std::optional<DirectoryChange> released_directory;
+  ImportedEntries released_directory;
 };
 
 // Asks for the next RecordPage, in either direction. A controller sends it to rebuild its store.

@@ -16,12 +16,10 @@ std::vector<std::string> list_awaited_nodes(const std::vector<ClusterNode>& memb
                                             const Witnesses& witnesses,
                                             const std::vector<std::string>& lost_nodes, bool is_new_cluster);
 
-// Merges what the nodes and the controller's machine (`own_directory`) have from a release without a
-// controller. It has every revocation that any node has, and the marks and overrides of at least half of
-// the nodes. Entries that name no member are dropped.
-DirectoryChange merge_released_directories(const DirectoryState& own_directory, const Witnesses& witnesses);
-
-// Returns the change that turns a directory without marks, overrides and revocations into `state`.
-DirectoryChange describe_directory(const DirectoryState& state);
+// Merges what the nodes and the controller's machine (`store`) have from a release without a controller. It
+// drops the drain marks and overrides that name none of `members`.
+DirectoryChange merge_released_directories(const ImportedStore& store,
+                                           const std::vector<ClusterNode>& members,
+                                           const Witnesses& witnesses);
 
 }  // namespace hst::controller

@@ -43,7 +43,8 @@ class ControllerProcess {
   controller::ControllerConfig make_config() {
     return {.controller_index = index_,
             .controller_count = cluster_.controllers.size(),
-            .initial_directory = {.members = cluster_.nodes},
+            .initial_nodes = cluster_.nodes,
+            .read_released_store = [this] { return read_released_store(cluster_); },
             .settings = cluster_.settings.server,
             .endpoint = {.credentials = load_node_credentials(cluster_, self_.name),
                          .status_secret = load_status_secret(cluster_, self_.name),
@@ -75,6 +76,7 @@ class ControllerProcess {
   const ClusterNode& self_;
   bool is_stopping_ = false;
   runtime::HandshakeWorkers handshake_workers_{loop_};
+  const std::unique_ptr<EtcdSupervisor> etcd_member_ = start_etcd_member(cluster_, self_);
   ThreadedStore store_{open_controller_database(cluster_, self_),
                        [this](std::function<void()> task) { loop_.post(std::move(task)); }};
   controller::Controller controller_{make_config(), store_};

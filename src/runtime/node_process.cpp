@@ -8,6 +8,7 @@
 
 #include "hst/cluster_credentials.h"
 #include "hst/xdp_socket.h"
+#include "migration/directory_import.h"
 #include "runtime/debug_files.h"
 #include "runtime/prometheus_writer.h"
 #include "support/errors.h"
@@ -69,6 +70,7 @@ DirectoryWatcher::Config NodeProcess::make_watcher_config() {
     verify_log_owner(*make_posix_file_system(self_.log_directory), self_, configuration_.status_secret);
   return {.credentials = credentials_.tls,
           .node = &self_,
+          .read_released_directory = [this] { return import_node_view(cluster_, self_); },
           .change_callback = std::bind_front(&NodeProcess::apply_directory_change, this)};
 }
 
