@@ -5,8 +5,8 @@
 
 #include "bench/harness/system_usage.h"
 #include "bench/transports/sockets.h"
-#include "hst/cluster_credentials.h"
 #include "support/units.h"
+#include "tests/support/test_cluster.h"
 
 namespace hst::bench {
 namespace {
@@ -35,6 +35,8 @@ ServerGroup::ServerGroup(const ServerLayout& layout, const RunOptions& options, 
   const std::string scenario_path = directory_.write_file(
       "links.toml", fmt::format(kLinkScenario, layout.admission_count, layout.gateway_count,
                                 format_duration(kServerRtt), rtt));
+  if (is_hst)
+    start_process("controller", {options.hst_program, "controller", "--name", cluster_.controllers[0].name});
   const bool has_members = layout.is_log_enabled && count_log_copies(layout.implementation, cluster_) > 1;
   for (const ClusterNode& node :
        is_hst || has_members ? cluster_.nodes : cluster_.get_nodes(NodeRole::kGateway)) {
@@ -82,11 +84,14 @@ void ServerGroup::write_cluster(const ServerLayout& layout, const RunOptions& op
       node.peer_address = ports_.reserve_address();
     }
   }
+  SocketAddress controller_address = ports_.reserve_address();
+  if (layout.veth_pair != nullptr)
+    controller_address = VethPair::make_address(VethPair::Side::kServer, controller_address.port);
   cluster_ =
-      write_cluster_file(directory_.get_path() / "cluster.toml", nodes,
-                         fmt::format("application = {:?}\nlog = {}\nverify_order_bodies = true\n{}",
-                                     layout.application, layout.is_log_enabled, options.node_settings));
-  create_missing_credentials(cluster_);
+      initialize_test_cluster(directory_.get_path() / "cluster.toml", nodes,
+                              fmt::format("application = {:?}\nlog = {}\nverify_order_bodies = true\n{}",
+                                          layout.application, layout.is_log_enabled, options.node_settings),
+                              controller_address);
 }
 
 void ServerGroup::start_process(const std::string& name, Arguments arguments) {

@@ -9,6 +9,7 @@
 #include <nlohmann/json.hpp>
 
 #include "support/files.h"
+#include "tests/support/test_cluster.h"
 
 namespace hst {
 namespace {
@@ -82,6 +83,7 @@ void ExampleCluster::kill_process(const std::string& name) {
 
 void ExampleCluster::start_cluster(double loss) {
   start_process("proxy", {"proxy", "--cluster", config_.path, "--loss", fmt::to_string(loss)});
+  start_process("controller", make_controller_arguments(config_));
   start_nodes(config_.nodes);
 }
 

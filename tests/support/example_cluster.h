@@ -32,7 +32,8 @@ class ExampleCluster {
   // Sends SIGKILL, and waits for the exit.
   void kill_process(const std::string& name);
 
-  // Starts `hst proxy`, which drops the fraction `loss` of the datagrams on every link, and all nodes.
+  // Starts `hst proxy`, which drops the fraction `loss` of the datagrams on every link, the controller and
+  // all nodes.
   void start_cluster(double loss);
   void start_nodes(const std::vector<ClusterNode>& nodes);
   // Sends SIGTERM, requires exit status 0, and starts the node again.

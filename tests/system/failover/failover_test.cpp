@@ -21,7 +21,7 @@ class FailoverTest : public NodeFixture {
   void start_session(std::optional<Duration> failover_timeout = {}, std::string_view settings_toml = {}) {
     create_cluster(2, settings_toml);
     cluster_.nodes[0].public_address = ports_.reserve_address();
-    cluster_ = write_cluster_file(cluster_.path, cluster_.nodes, settings_toml);
+    rewrite_cluster_file(settings_toml);
     relay_.emplace(loop_, cluster_.nodes[0].public_address, cluster_.nodes[0].listen_address);
     for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
     wait_for_full_replication();
@@ -139,7 +139,7 @@ TEST_F(FailoverTest, AnswerOfACloneIsFinal) {
   clone_nodes[0].listen_address = ports_.reserve_address();
   clone_nodes[0].metrics_address.reset();
   clone_nodes[0].log_directory = take_snapshot();
-  write_cluster_file(get_path("clone.toml"), clone_nodes, {});
+  write_other_cluster_file("clone.toml", clone_nodes);
   placed_orders_ = to_text(terminal_->order_bytes);
 
   signal_owner(SIGSTOP);

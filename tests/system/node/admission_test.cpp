@@ -119,7 +119,7 @@ TEST_F(AdmissionTest, LogonAvoidsDeadDrainingAndRefusingGateways) {
 TEST_F(AdmissionTest, LogonAvoidsAGatewayThatOnlyTheClientCannotReach) {
   create_cluster(2);
   cluster_.nodes[0].public_address = ports_.reserve_address();
-  cluster_ = write_cluster_file(cluster_.path, cluster_.nodes, "prepare_timeout = '1s'");
+  rewrite_cluster_file("prepare_timeout = '1s'");
   for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
   wait_for_log_groups();
   exchange_order(log_on(choose_account("gateway-0")));
@@ -135,7 +135,7 @@ TEST_F(AdmissionTest, DeadGatewayIsNotTriedAgain) {
 
 TEST_F(AdmissionTest, LogonIsRejectedIfEveryGatewayHasADrainMark) {
   start_cluster(1);
-  send_request("admission-0", UpdateDirectoryRequest{{.drain_marks = {{"gateway-0", true}}}});
+  change_directory({.drain_marks = {{"gateway-0", true}}});
   EXPECT_THAT(wait_for_close_reason(start_logon("alice")), HasSubstr("no gateway accepted the connection"));
 }
 
@@ -166,8 +166,7 @@ TEST_P(FrozenLogonTest, LogonIsRejectedIfItsDeadlinePassesWhileFrozen) {
 TEST_F(AdmissionTest, LogonOutlastsAnAttemptThatIsLongerThanLivenessTimeout) {
   create_cluster(2);
   cluster_.nodes[0].public_address = ports_.reserve_address();
-  cluster_ =
-      write_cluster_file(cluster_.path, cluster_.nodes, "liveness_timeout = '3s'\nprepare_timeout = '4s'");
+  rewrite_cluster_file("liveness_timeout = '3s'\nprepare_timeout = '4s'");
   for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
   wait_for_log_groups();
   const Terminal& terminal = start_logon(choose_account("gateway-0"));

@@ -97,8 +97,8 @@ TEST(InitTest, MetricsListenOnLoopbackWhateverTheHost) {
 }
 
 TEST(HelpTest, EveryCommandHasAnExample) {
-  for (const std::string command :
-       {"run", "up", "connect", "init", "token", "node", "ctl", "proxy", "terminals", "report", "log"}) {
+  for (const std::string command : {"run", "up", "connect", "init", "token", "node", "controller", "ctl",
+                                    "proxy", "terminals", "report", "log"}) {
     const ProgramResult result = run_program({command, "--help"});
     EXPECT_EQ(result.exit_status, 0);
     EXPECT_THAT(result.output, testing::ContainsRegex("Example.*hst " + command));

@@ -12,6 +12,7 @@ class CustomNodeTest : public NodeFixture {
   void start_custom_cluster(const std::string& settings_toml) {
     create_cluster(2, settings_toml + "\nprogram = " + quote_toml(CUSTOM_NODE_PATH) +
                           "\n[application]\nhang_directory = " + quote_toml(directory_.get_path().string()));
+    controller_process_.reset();
     const std::vector<std::string> arguments{"up", "--directory", directory_.get_path()};
     const RunningProgram& program = nodes_.try_emplace("up", arguments).first->second;
     run_loop_until([&] { return program.read_output() == "ready\n"; });

@@ -188,7 +188,6 @@ TEST_P(StateLimitTest, OversizedApplicationStateAbortsOnlyItsHandoff) {
   create_cluster(GetParam(),
                  "max_application_state_size = '3KiB'\nmax_queued_output_size = '1KiB'\nreplica_count = " +
                      std::to_string(GetParam()));
-  save_empty_revocation_list("gateway-0");
   for (int index = 0; index < GetParam(); ++index) start_node("gateway-" + std::to_string(index));
   wait_for_log_groups();
   Endpoint source({.credentials = load_node_credentials(cluster_, "admission-0"),
@@ -200,7 +199,7 @@ TEST_P(StateLimitTest, OversizedApplicationStateAbortsOnlyItsHandoff) {
   std::vector<HandoffOutcome> outcomes;
   ConnectionHandle terminal_handle;
   const auto handle_event = [&](const Event& event) {
-    // Other nodes connect to this address too, to copy revocations.
+    // Other nodes may connect to this address too.
     const auto* accepted = std::get_if<Accepted>(&event.details);
     if (accepted != nullptr && accepted->peer.role != PeerRole::kServer) terminal_handle = event.handle;
     if (event.handle != terminal_handle) return;

@@ -40,7 +40,7 @@ TEST_F(LogTest, SecondNodeIsRefusedAfterLockFileIsDeleted) {
   start_cluster(1);
   std::vector<ClusterNode> nodes = cluster_.nodes;
   nodes[0] = make_cluster_node(NodeRole::kGateway, 0, ports_.reserve_address());
-  write_cluster_file(get_path("second.toml"), nodes, {});
+  write_other_cluster_file("second.toml", nodes);
   ASSERT_TRUE(remove(cluster_.get_node("gateway-0").log_directory / "lock"));
   RunningProgram second({"node", "--cluster", get_path("second.toml"), "--name", "gateway-0"});
   run_loop_until([&] { return !second.read_output().empty() || second.get_process().poll_exit(); });
@@ -84,7 +84,7 @@ TEST_F(LogTest, SingleCopyRecordsSurviveTheirNodeAfterARestartWithThreeCopies) {
   Terminal& terminal = log_on(choose_account("gateway-0"));
   exchange_order(terminal);
   for (const ClusterNode& node : cluster_.nodes) stop_node(node.name, SIGKILL);
-  write_cluster_file(cluster_.path, cluster_.nodes, {});
+  rewrite_cluster_file();
   for (const ClusterNode& node : cluster_.nodes) start_node(node.name);
   const ProgramResult drain = run_command({"ctl", "drain", "gateway-0"});
   ASSERT_EQ(drain.exit_status, 0) << drain.errors;

@@ -163,10 +163,9 @@ TEST_F(MoveTest, ShutdownWithoutATargetClosesConnectionsBeforeTheDrainTimeout) {
   EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
 
   // For each of the last two gateways, every other one has a drain mark or is shutting down too.
-  for (const char* name : {"gateway-1", "gateway-3"}) {
-    send_request(name, UpdateDirectoryRequest{{.drain_marks = {{"gateway-0", true}, {"gateway-2", true}}}});
+  change_directory({.drain_marks = {{"gateway-0", true}, {"gateway-2", true}}});
+  for (const char* name : {"gateway-1", "gateway-3"})
     send_command(name, scenario_node::RefuseHandoffs{1h});  // No connection moves between the two signals.
-  }
   nodes_.at("gateway-3").get_process().send_signal(SIGTERM);
   EXPECT_EQ(stop_node("gateway-1", SIGTERM), 1);
   EXPECT_EQ(wait_for_exit("gateway-3"), 1);

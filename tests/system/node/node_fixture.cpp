@@ -3,6 +3,7 @@
 #include <httplib.h>
 
 #include "support/files.h"
+#include "tests/support/test_cluster.h"
 
 namespace hst::node {
 
@@ -16,8 +17,9 @@ void NodeFixture::create_cluster(std::size_t gateway_count, std::string_view set
       nodes.back().metrics_address = nodes.back().listen_address;
     }
   }
-  cluster_ = write_cluster_file(get_path("cluster.toml"), nodes, settings_toml);
-  create_missing_credentials(cluster_);
+  cluster_ =
+      initialize_test_cluster(get_path("cluster.toml"), nodes, settings_toml, ports_.reserve_address());
+  start_controller();
   terminal_config_.credentials = load_terminal_credentials(cluster_);
   controller_.emplace(loop_, cluster_, kTestTimeout);
 }
@@ -29,8 +31,28 @@ void NodeFixture::start_cluster(std::size_t gateway_count, std::string_view sett
   wait_for_log_groups();
 }
 
-void NodeFixture::save_empty_revocation_list(const std::string& name) const {
-  write_file_atomically(cluster_.get_node(name).log_directory / "directory-view.toml", "undrained = []");
+void NodeFixture::start_controller() {
+  controller_process_.emplace(make_controller_arguments(cluster_));
+  run_loop_until([&] { return controller_process_->read_output() == "ready\n"; });
+}
+
+void NodeFixture::rewrite_cluster_file(std::string_view settings_toml) {
+  cluster_ = write_other_cluster_file("cluster.toml", cluster_.nodes, settings_toml);
+  start_controller();
+}
+
+ClusterConfig NodeFixture::write_other_cluster_file(const std::string& file_name,
+                                                    const std::vector<ClusterNode>& nodes,
+                                                    std::string_view settings_toml) const {
+  return write_cluster_file(get_path(file_name), nodes, settings_toml, cluster_.credentials_directory,
+                            cluster_.controllers);
+}
+
+void NodeFixture::change_directory(const DirectoryChange& change) {
+  std::optional<std::string> error;
+  controller_->update_directory(change, [&](const DirectoryResult& result) { error = result.error; });
+  run_loop_until([&] { return error.has_value(); });
+  if (!error->empty()) throw std::runtime_error("cannot change the directory: " + *error);
 }
 
 void NodeFixture::wait_for_log_groups() {
@@ -101,6 +123,7 @@ void NodeFixture::run_loop_until(const std::function<bool()>& condition, int lin
   if (run_until(loop_, condition)) return;
   std::string message = "timeout in line " + std::to_string(line) + "\n";
   for (const auto& [name, program] : nodes_) message += program.read_errors();
+  if (controller_process_) message += controller_process_->read_errors();
   throw std::runtime_error(message);
 }
 

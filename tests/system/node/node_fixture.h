@@ -16,7 +16,8 @@ namespace hst::node {
 using namespace std::chrono_literals;
 using testing::HasSubstr;
 
-// Runs `hst node` processes on loopback, with terminals and an operator in the test's own process.
+// Runs `hst node` processes and a controller on loopback, with terminals and an operator in the test's own
+// process.
 class NodeFixture : public testing::Test {
  protected:
   void create_cluster(std::size_t gateway_count, std::string_view settings_toml = {},
@@ -24,8 +25,15 @@ class NodeFixture : public testing::Test {
   void start_cluster(std::size_t gateway_count, std::string_view settings_toml = {},
                      std::size_t admission_count = 1);
   void start_node(const std::string& name);
-  // The node then serves clients although it can ask no other node for the revocations.
-  void save_empty_revocation_list(const std::string& name) const;
+  // Replaces a running one. create_cluster() calls it.
+  void start_controller();
+  // Writes cluster_.nodes. The controller records them only if no node has run yet.
+  void rewrite_cluster_file(std::string_view settings_toml = {});
+  // Another cluster file with the same credentials and controller.
+  ClusterConfig write_other_cluster_file(const std::string& file_name, const std::vector<ClusterNode>& nodes,
+                                         std::string_view settings_toml = {}) const;
+  // Returns when the running nodes have applied `change`.
+  void change_directory(const DirectoryChange& change);
   void wait_for_log_groups();
   // Returns the exit status. The terminals run meanwhile.
   int stop_node(const std::string& name, int signal);
@@ -80,6 +88,7 @@ class NodeFixture : public testing::Test {
   bool uses_scenario_nodes_ = false;  // The load test's nodes, which can inject faults and write results.
   std::vector<std::string> extra_node_arguments_;
   std::map<std::string, RunningProgram> nodes_;
+  std::optional<RunningProgram> controller_process_;
   EventLoop loop_;
   EndpointConfig terminal_config_;
   ConnectOptions connect_options_;

@@ -114,6 +114,7 @@ TEST_F(OperationsTest, NewAuthorityExcludesOldCertificatesAndKeepsConnections) {
     program.get_process().send_signal(SIGHUP);
     wait_for_log_text(name, "credentials reloaded");
   }
+  controller_process_->get_process().send_signal(SIGHUP);
   terminal_config_.credentials = load_terminal_credentials(cluster_);
   exchange_order(log_on("bob"));
   exchange_order(terminal);
@@ -135,7 +136,9 @@ TEST_F(OperationsTest, RebalanceByLoadMovesBusyAccountsUnlessItIsADryRun) {
       nlohmann::json::parse(run_command({"ctl", "--json", "rebalance", "--by-load", "--dry-run"}).output);
   EXPECT_EQ(plan["overrides"].size(), 2) << plan;
   EXPECT_EQ(get_status("gateway-1").connection_count, 0);
-  EXPECT_FALSE(exists(get_path("directory.toml")));
+  const auto location =
+      nlohmann::json::parse(run_command({"ctl", "--json", "locate", plan["overrides"][0]["account"]}).output);
+  EXPECT_EQ(location.at("override"), nullptr);
   EXPECT_EQ(run_command({"ctl", "rebalance", "--by-load"}).exit_status, 0);
   EXPECT_EQ(get_status("gateway-1").connection_count, 2);
 }

@@ -7,6 +7,7 @@
 #include "hst/cluster_credentials.h"
 #include "support/port_reservation.h"
 #include "tests/support/program.h"
+#include "tests/support/test_cluster.h"
 #include "tests/system/wireshark/tshark.h"
 
 namespace hst {
@@ -34,12 +35,12 @@ TEST(LoopbackCaptureTest, DecryptsBothStreamsAcrossHandoffs) {
   const TemporaryDirectory directory;
   PortReservation ports;
   const ClusterConfig cluster =
-      write_cluster_file(directory.get_path() / "cluster.toml",
-                         {make_cluster_node(NodeRole::kGateway, 0, ports.reserve_address()),
-                          make_cluster_node(NodeRole::kGateway, 1, ports.reserve_address()),
-                          make_cluster_node(NodeRole::kAdmission, 0, ports.reserve_address())},
-                         R"(application = "echo")");
-  create_missing_credentials(cluster);
+      initialize_test_cluster(directory.get_path() / "cluster.toml",
+                              {make_cluster_node(NodeRole::kGateway, 0, ports.reserve_address()),
+                               make_cluster_node(NodeRole::kGateway, 1, ports.reserve_address()),
+                               make_cluster_node(NodeRole::kAdmission, 0, ports.reserve_address())},
+                              R"(application = "echo")", ports.reserve_address());
+  const RunningProgram controller{make_controller_arguments(cluster)};
   const std::string marker_port = std::to_string(ports.reserve_address().port);
   std::string port_filter = "port " + marker_port;
   for (const ClusterNode& node : cluster.nodes)

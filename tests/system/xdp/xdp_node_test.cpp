@@ -4,6 +4,7 @@
 
 #include "hst/cluster_credentials.h"
 #include "tests/support/program.h"
+#include "tests/support/test_cluster.h"
 #include "tests/system/xdp/veth_test.h"
 
 namespace hst {
@@ -25,8 +26,11 @@ struct XdpNodeTest : VethTest {
         make_cluster_node(NodeRole::kGateway, 0, VethPair::make_address(Side::kServer, 7000)),
         make_cluster_node(NodeRole::kAdmission, 0, VethPair::make_address(Side::kClient, 7000))};
     nodes.front().socket_type = socket_type;
-    create_missing_credentials(
-        write_cluster_file(cluster_file, nodes, "application = 'echo'\nlog_segment_size = '1MiB'\n"));
+    const ClusterConfig cluster =
+        initialize_test_cluster(cluster_file, nodes, "application = 'echo'\nlog_segment_size = '1MiB'\n",
+                                VethPair::make_address(Side::kClient, 7001));
+    veth_pair->enter_side(Side::kClient);
+    processes.try_emplace("controller", make_controller_arguments(cluster));
   }
 
   void start_node(const std::string& name, Side side) {
