@@ -12,6 +12,7 @@
 #include "support/command_line.h"
 #include "support/errors.h"
 #include "support/logging.h"
+#include "support/temporary_files.h"
 
 namespace hst {
 namespace {
@@ -95,6 +96,7 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
 // The controller has everything that an unreadable view had, unless its own store is lost too.
 controller::SavedView DirectoryWatcher::open_view() {
   view_lock_ = lock_log_directory(config_.node->log_directory);
+  remove_abandoned_temporary_files(config_.node->log_directory);
   const std::filesystem::path path = config_.node->log_directory / kViewFileName;
   std::array<std::uint8_t, sizeof(std::uint64_t)> incarnation{};
   fill_random(incarnation);

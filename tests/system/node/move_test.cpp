@@ -1,6 +1,5 @@
 #include <csignal>
 
-#include "hst/directory_store.h"
 #include "loadtest/node_results/node_results.h"
 #include "tests/system/node/node_fixture.h"
 
@@ -17,10 +16,9 @@ class MoveTest : public NodeFixture {
 TEST_F(MoveTest, DrainMarkDrainsAndRebalanceReturnsTheConnections) {
   start_cluster(3);
   log_on_to_first_gateway(10);
-  const auto store = open_directory_store(cluster_);
-  store->save_change({.drain_marks = {{"gateway-0", true}}});
+  change_directory({.drain_marks = {{"gateway-0", true}}});
   EXPECT_TRUE(wait_until([&] { return get_status("gateway-0").state == NodeState::kDrained; }));
-  store->save_change({.drain_marks = {{"gateway-0", false}}});
+  change_directory({.drain_marks = {{"gateway-0", false}}});
   EXPECT_TRUE(wait_until([&] { return get_status("gateway-0").state == NodeState::kServing; }));
 
   for (const char* name : {"gateway-1", "gateway-2"}) {

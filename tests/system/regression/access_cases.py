@@ -5,13 +5,13 @@ import shutil
 import signal
 import time
 
-from .cluster import ETCD_URL, Cluster
+from .cluster import CONTROLLER, Cluster
 from .process import Process, require_value, wait_until
 from .registry import register_case
 
 
 def copy_operator_files(cluster: Cluster, name: str) -> str:
-    """Returns the cluster file of an operator who does not share the nodes' directory file."""
+    """Returns the cluster file of an operator on another machine."""
     shutil.copytree(cluster.credentials_directory, cluster.directory / name / "credentials")
     return str(shutil.copy(cluster.file, cluster.directory / name))
 
@@ -20,11 +20,15 @@ def query_status(cluster: Cluster, cluster_file: str) -> Process:
     return cluster.run_command("hst", "ctl", "--cluster", cluster_file, "--reply-timeout", "5s", "status")
 
 
-def verify_copied_revocation(cluster: Cluster, names: list[str], account: str) -> None:
+def verify_saved_revocation(
+    cluster: Cluster, names: list[str], account: str, is_revoked: bool = True
+) -> None:
+    def has_expected_entry(name: str) -> bool:
+        return bool(cluster.read_saved_view(name).get(f"revocations/account:{account}")) == is_revoked
+
     for name in names:
         assert wait_until(lambda: cluster.is_ready(name)), f"{name} is not ready"
-        view = cluster.get_log_directory(name) / "directory-view.toml"
-        assert wait_until(lambda: view.exists() and account in view.read_text()), f"{name} has no revocation"
+        assert wait_until(lambda: has_expected_entry(name)), f"{name} does not have {is_revoked=}"
 
 
 def issue_certificate(cluster: Cluster, path: str, name: str, issuer_path: str, extension: str) -> None:
@@ -50,19 +54,19 @@ def test_second_operator_locates_by_the_override(cluster: Cluster) -> None:
 
 
 @register_case
-def test_tools_with_stale_directory_file_reject_revoked_node(cluster: Cluster) -> None:
+def test_tools_of_another_operator_reject_revoked_node(cluster: Cluster) -> None:
     cluster.start_cluster()
-    stale_file = copy_operator_files(cluster, "stale")
+    other_file = copy_operator_files(cluster, "other")
     text = cluster.file.read_text()  # A tool need not reach the peer addresses.
     for name in cluster.names:
         text = text.replace(
             f'name = "{name}"\n', f'name = "{name}"\npeer_address = "{cluster.get_host(name)}:1"\n'
         )
-    (cluster.directory / "stale" / cluster.file.name).write_text(text)
+    (cluster.directory / "other" / cluster.file.name).write_text(text)
     cluster.check_hst("ctl", "revoke", "--certificate", "credentials/nodes/gateway-2.pem")
-    status = query_status(cluster, stale_file)
+    status = query_status(cluster, other_file)
     assert "gateway-2 failed: the node's certificate is revoked" in status.output.decode() + status.errors
-    feed = cluster.start_process("hst", "log", "--cluster", stale_file, "--follow")
+    feed = cluster.start_process("hst", "log", "--cluster", other_file, "--follow")
     assert wait_until(lambda: "certificate is revoked" in feed.errors, 45), feed.errors
 
 
@@ -125,14 +129,18 @@ def test_added_nodes_do_not_take_each_other_for_a_new_cluster(cluster: Cluster) 
         "hst", "ctl", "--cluster", copy_operator_files(cluster, "other"), "revoke", "mallory"
     )
     cluster.stop_nodes(old_names)
+    cluster.stop_controllers()
+    cluster.erase_disk(CONTROLLER)
     added_names = [f"admission-{index}" for index in range(1, 10)]
     cluster.names += added_names
     cluster.write_files()
+    cluster.start_controllers()
     for name in added_names:
         cluster.start_node(name)
     assert not wait_until(lambda: any(map(cluster.is_ready, added_names)), 8, 0.5)
     cluster.start_nodes(old_names)
-    verify_copied_revocation(cluster, added_names, "mallory")
+    cluster.publish_nodes()
+    verify_saved_revocation(cluster, added_names, "mallory")
 
 
 @register_case
@@ -151,22 +159,13 @@ def test_replaced_disk_gets_the_marks_and_overrides(cluster: Cluster) -> None:
     cluster.stop_nodes(["gateway-1"])
     cluster.erase_disk("gateway-1")
     cluster.start_nodes(["gateway-1"])
-    cluster.stop_nodes(["admission-0", "gateway-0", "gateway-2"])  # The answer is then that node's view.
+    cluster.stop_nodes(["admission-0", "gateway-0", "gateway-2"])
+    cluster.stop_controllers()
+    cluster.erase_disk(CONTROLLER)
+    cluster.start_controllers()  # The answers are then that node's view.
+    cluster.check_ctl("rebuild", "--lost", "admission-0,gateway-0,gateway-2")
     assert cluster.query_json("--reply-timeout", "5s", "locate", "alice")["override"] == "gateway-1"
-    view = cluster.get_log_directory("gateway-1") / "directory-view.toml"
-    assert wait_until(lambda: '"gateway-2"' in view.read_text().replace("'", '"'))
-
-
-@register_case
-def test_drain_keeps_its_marks_while_another_node_delays_their_save(cluster: Cluster) -> None:
-    cluster.extra_tables = f'[etcd]\nendpoints = ["{ETCD_URL}"]\n'
-    cluster.start_etcd()
-    cluster.start_cluster(gateway_count=4)
-    cluster.nodes["gateway-1"].send_signal(signal.SIGSTOP)
-    cluster.start_hst("ctl", "--reply-timeout", "25s", "drain", "gateway-0", "gateway-1")
-    node = cluster.nodes["gateway-0"]
-    require_value(wait_until(lambda: "drain started" in node.errors), "no drain")
-    assert not wait_until(lambda: "drain ended" in node.errors, 15)  # An unsaved change lasts 10 s.
+    assert "draining" in cluster.read_saved_view("gateway-1")["nodes/gateway-2"]
 
 
 @register_case
@@ -194,9 +193,10 @@ def test_connections_outlast_the_expiry_of_replaced_certificates(cluster: Cluste
     feed = cluster.start_hst("log", "--follow", "--raw")
     require_value(feed.wait_for_output(1), "the feed has no order")
     cluster.check_command(*rotation)
-    for node in cluster.nodes.values():
-        node.send_signal(signal.SIGHUP)
+    for process in (*cluster.nodes.values(), *cluster.controllers.values()):
+        process.send_signal(signal.SIGHUP)
     while time.monotonic() < end_time:
         assert client.exchange_bytes(b"2"), client.errors
         time.sleep(0.2)
     assert feed.wait_for_output(client.input_size), feed.errors
+    cluster.check_ctl("revoke", "mallory")

@@ -64,9 +64,7 @@ def test_only_new_nodes_with_credentials_start_no_empty_account(cluster: Cluster
     cluster.write_files()
     for name in new_names:
         cluster.start_node(name)
-    assert wait_until(
-        lambda: all("accounts would start empty" in cluster.nodes[name].errors for name in new_names)
-    )
+    assert wait_until(lambda: all("is not a member" in cluster.nodes[name].errors for name in new_names))
     assert cluster.start_client("alice").exchange_line("b", 10) != "1", "the count has started again"
 
 

@@ -1,10 +1,11 @@
-"""A cluster of `hst node` processes. Each case has a network namespace of its own, so addresses are fixed."""
+"""A cluster of real processes. Each case has a network namespace of its own, so addresses are fixed."""
 
 import contextlib
 import http.client
 import json
 import shutil
 import signal
+import sqlite3
 import struct
 import subprocess
 from collections.abc import Iterable
@@ -14,6 +15,7 @@ from typing import Any
 from .process import Argument, Process, require_value, wait_until
 
 PORT = 7000
+CONTROLLER = "controller-0"
 ETCD_URL = "http://127.0.0.1:2379"
 ORDER_HEADER = struct.Struct("<IHHQII")
 REPLY_SIZE = ORDER_HEADER.size
@@ -60,11 +62,13 @@ class Cluster:
         self.file = directory / "cluster.toml"
         self.credentials_directory = directory / "credentials"
         self.names: list[str] = []
+        self.controller_names = [CONTROLLER]
         self.settings: dict[str, object] = {}
         self.domains: dict[str, str] = {}
         self.extra_tables = ""
         self.node_command: list[Argument] = ["hst", "node"]
         self.nodes: dict[str, Process] = {}
+        self.controllers: dict[str, Process] = {}
         self._hosts: dict[str, str] = {}
         self._processes: list[Process] = []
 
@@ -77,10 +81,14 @@ class Cluster:
         self.write_files()
 
     def get_host(self, name: str) -> str:
+        if name in self.controller_names:
+            return f"127.0.1.{200 + self.controller_names.index(name)}"
         return self._hosts.setdefault(name, f"127.0.1.{len(self._hosts) + 1}")
 
     def format_cluster_file(self) -> str:
         text = "[node]\n" + "".join(f"{key} = {json.dumps(value)}\n" for key, value in self.settings.items())
+        for name in self.controller_names:
+            text += f'[[controllers]]\nname = "{name}"\naddress = "{self.get_host(name)}:{PORT}"\n'
         for name in self.names:
             address = f"{self.get_host(name)}:{PORT}"
             text += f'[[nodes]]\nname = "{name}"\nrole = "{name.split("-")[0]}"\n'
@@ -94,6 +102,11 @@ class Cluster:
         self.file.with_suffix(".new").rename(self.file)
         self.check_command("hst", "init", "--directory", self.directory)
 
+    def publish_nodes(self, *lost_names: str) -> None:
+        """Makes `names` the members. `lost_names` need not be drained."""
+        self.write_files()
+        self.check_ctl("publish", *(f"--lost={name}" for name in lost_names))
+
     def get_log_directory(self, name: str) -> Path:
         return self.directory / "logs" / name
 
@@ -102,6 +115,20 @@ class Cluster:
 
     def erase_disk(self, name: str) -> None:
         shutil.rmtree(self.get_log_directory(name))
+
+    def back_up_disk(self, name: str) -> None:
+        shutil.copytree(self.get_log_directory(name), self.directory / "backups" / name)
+
+    def restore_disk(self, name: str) -> None:
+        self.erase_disk(name)
+        shutil.copytree(self.directory / "backups" / name, self.get_log_directory(name))
+
+    def read_saved_view(self, name: str) -> dict[str, str]:
+        """The values of the records on the node's disk. That of a deleted record is empty."""
+        uri = f"file:{self.get_log_directory(name) / 'view.db'}?mode=ro"
+        with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
+            rows = database.execute("SELECT key, value FROM records").fetchall()
+        return {key.decode(): value.decode().split(" ", 3)[3] for key, value in rows}
 
     # --- Processes ---
 
@@ -133,6 +160,9 @@ class Cluster:
     def check_hst(self, command: str, *arguments: Argument, data: bytes = b"") -> bytes:
         return self.check_command("hst", command, "--cluster", self.file, *arguments, data=data)
 
+    def check_ctl(self, *arguments: Argument) -> bytes:
+        return self.check_hst("ctl", "--reply-timeout", "20s", *arguments)
+
     def start_client(self, account: Argument, *arguments: Argument, **options: Any) -> Process:
         return self.start_hst("connect", "--account", account, *arguments, **options)
 
@@ -148,9 +178,26 @@ class Cluster:
         for process in self._processes:
             process.popen.wait()
 
+    # --- Controllers ---
+
+    def start_controllers(self, names: Iterable[str] = ()) -> None:
+        """Starts `names`, or else all controllers, and waits until each listens. It replaces running ones."""
+        for name in names or self.controller_names:
+            self.stop_controllers([name])
+            process = self.controllers[name] = self.start_hst("controller", "--name", name)
+            require_value(process.wait_for_output(1), f"{name} did not start: {process.errors}")
+
+    def stop_controllers(self, names: Iterable[str] = ()) -> None:
+        for name in self.controllers.keys() & (names or self.controller_names):
+            self.controllers[name].send_signal(signal.SIGKILL)
+            self.controllers[name].wait_for_exit()
+
     # --- Nodes ---
 
     def start_node(self, name: str, **options: Any) -> Process:
+        """The first call also starts the controllers, unless the case has done that."""
+        if not self.controllers:
+            self.start_controllers()
         command = [*self.node_command, "--cluster", self.file, "--name", name]
         self.nodes[name] = self.start_process(*map(str, command), **options)
         return self.nodes[name]

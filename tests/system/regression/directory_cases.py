@@ -1,53 +1,97 @@
-"""Directory files, etcd snapshots and commands that are out of date or concurrent."""
+"""Stores, disks and commands that are out of date or concurrent."""
 
 import json
+import shutil
 import signal
 import time
 
-from .access_cases import copy_operator_files, verify_copied_revocation
-from .cluster import ETCD_URL, Cluster
-from .empty_disk_cases import revoke_account
+from .access_cases import copy_operator_files, verify_saved_revocation
+from .cluster import CONTROLLER, ETCD_URL, Cluster
 from .process import require_value, wait_until
 from .registry import register_case
 
 
-def read_directory_file(cluster: Cluster) -> str:
-    return (cluster.directory / "directory.toml").read_text()
-
-
-def deploy_directory_file(cluster: Cluster, text: str) -> None:
-    temporary_file = cluster.directory / "directory.new"
-    temporary_file.write_text(text)
-    temporary_file.rename(temporary_file.with_suffix(".toml"))
+def restore_controller(cluster: Cluster) -> None:
+    cluster.stop_controllers()
+    cluster.restore_disk(CONTROLLER)
+    cluster.start_controllers()
 
 
 @register_case
-def test_older_directory_file_restores_no_cleared_override(cluster: Cluster) -> None:
+def test_older_store_restores_no_cleared_override(cluster: Cluster) -> None:
     def has_override() -> bool:
-        return cluster.query_json("locate", "alice").get("override") is not None
+        return cluster.query_json("--reply-timeout", "20s", "locate", "alice")["override"] is not None
 
     cluster.start_cluster(gateway_count=2)
     cluster.move_account("alice", "gateway-1")
-    require_value(wait_until(has_override), "locate lists no override")
-    old_text = read_directory_file(cluster)
+    require_value(has_override(), "locate lists no override")
+    cluster.back_up_disk(CONTROLLER)
     cluster.check_hst("ctl", "clear-override", "--all")
-    require_value(wait_until(lambda: not has_override()), "locate still lists the override")
-    deploy_directory_file(cluster, old_text)
-    assert not wait_until(has_override, 10, 0.3), "the cleared override applies again"
+    restore_controller(cluster)
+    assert not wait_until(has_override, 3, 0.3), "the cleared override applies again"
 
 
 @register_case
-def test_empty_disk_takes_no_lifted_revocation_from_older_directory_file(cluster: Cluster) -> None:
+def test_empty_disk_takes_no_lifted_revocation_from_older_store(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2)
     cluster.check_hst("ctl", "revoke", "alice")
-    old_text = read_directory_file(cluster)
+    cluster.back_up_disk(CONTROLLER)
     cluster.check_hst("ctl", "unrevoke", "alice")
-    deploy_directory_file(cluster, old_text)
+    restore_controller(cluster)
     cluster.stop_nodes(["admission-0"], signal.SIGTERM)
     cluster.erase_disk("admission-0")
     cluster.start_nodes(["admission-0"])
     client = cluster.start_client("alice")
     assert client.exchange_bytes(b"order", 10), client.errors
+
+
+@register_case
+def test_machine_with_an_old_disk_admits_no_revoked_account(cluster: Cluster) -> None:
+    """The machine also has the controller, and returns from a power loss before the other two."""
+    cluster.domains = {
+        f"{role}-{index}": str(index) for role in ("admission", "gateway") for index in range(3)
+    }
+    cluster.start_cluster(gateway_count=3, admission_count=3)
+    names = ["admission-0", "gateway-0"]
+    cluster.move_account("mallory", "gateway-0")
+    cluster.stop_nodes(names, signal.SIGINT)
+    for name in (*names, CONTROLLER):
+        cluster.back_up_disk(name)
+    cluster.start_nodes(names)
+    cluster.wait_for_replication()
+    cluster.check_ctl("revoke", "mallory")
+    cluster.stop_nodes(cluster.names)
+    restore_controller(cluster)
+    for name in names:
+        cluster.restore_disk(name)
+        cluster.start_node(name)
+    clients = [cluster.start_client("mallory") for _ in range(6)]
+    for client in clients:
+        client.write_input(b"order")
+    assert not wait_until(lambda: any(map(cluster.is_ready, names)), 7, 0.3)
+    cluster.start_nodes(name for name in cluster.names if name not in names)
+    verify_saved_revocation(cluster, cluster.names, "mallory")
+    for client in clients:
+        assert client.wait_for_exit() == 1 and not client.output, client.errors
+    assert "revoked" in cluster.run_hst("connect", "--account", "mallory", data=b"order").errors
+    cluster.wait_for_replication()
+    assert cluster.check_hst("log", "--raw", "--account", "mallory") == b""
+
+
+@register_case
+def test_node_that_has_missed_a_second_drain_starts_drained(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=2, log=False)
+    cluster.check_ctl("drain", "gateway-1")
+    cluster.check_ctl("undrain", "gateway-1")
+    cluster.stop_nodes(["gateway-1"])
+    cluster.run_hst("ctl", "drain", "gateway-1")
+    cluster.start_node("gateway-1")
+
+    def query_state() -> str:
+        nodes = cluster.query_json("status")["nodes"]
+        return next((node["state"] for node in nodes if node["name"] == "gateway-1" and node["pid"]), "")
+
+    assert require_value(wait_until(query_state), "gateway-1 does not answer") != "serving"
 
 
 @register_case
@@ -72,21 +116,24 @@ def test_account_stays_on_gateway_that_was_down_during_clear_override(cluster: C
 
 
 @register_case
-def test_tools_do_not_follow_a_restored_etcd_to_the_original_cluster(cluster: Cluster) -> None:
-    cluster.extra_tables = f'[etcd]\nendpoints = ["{ETCD_URL}"]\n'
-    cluster.start_etcd()
-    cluster.create_files(1, replica_count=1)
-    cluster.check_hst("ctl", "publish")
-    cluster.start_nodes()
+def test_tools_do_not_follow_a_restored_store_to_the_original_cluster(cluster: Cluster) -> None:
+    cluster.start_cluster(1, replica_count=1)
     client = cluster.start_client("alice")
     client.commit_bytes(b"original")
-    # The copy's etcd has the original's node list, like a restored snapshot. The copy's nodes do not run.
-    copy_file = cluster.directory / "copy.toml"
+    # The copy's store has the original's node list. The copy's nodes do not run.
+    copy_file = cluster.directory / "copy" / "cluster.toml"
+    copy_operator_files(cluster, "copy")
     copy_file.write_text(cluster.file.read_text().replace("127.0.1.", "127.0.2."))
+    shutil.copytree(cluster.get_log_directory(CONTROLLER), copy_file.with_name("logs") / CONTROLLER)
+    cluster.start_process("hst", "controller", "--cluster", copy_file, "--name", CONTROLLER)
+    ctl = ["hst", "ctl", "--cluster", str(copy_file), "--json", "--reply-timeout", "5s"]
+    cluster.check_command(*ctl, "rebuild", "--lost", ",".join(cluster.names))
     feed = cluster.start_process("hst", "log", "--cluster", copy_file, "--follow", "--raw")
-    result = cluster.run_command("hst", "ctl", "--cluster", copy_file, "--json", "disconnect", "alice")
+    result = cluster.run_command(*ctl, "disconnect", "alice")
     assert json.loads(result.output) == {"disconnected_count": 0}, result.output
-    assert result.wait_for_exit() == 1 and "ignoring the addresses in etcd" in result.errors, result.errors
+    assert (
+        result.wait_for_exit() == 1 and "ignoring the controller's addresses" in result.errors
+    ), result.errors
     assert not feed.output, feed.output
     assert client.exchange_bytes(b"order"), client.errors
 
@@ -123,35 +170,35 @@ def test_simultaneous_drains_with_etcd_do_not_both_remove_a_majority(cluster: Cl
 
 
 @register_case
-def test_returning_majority_copies_a_revocation_from_its_absence(cluster: Cluster) -> None:
+def test_returning_majority_gets_a_revocation_from_its_absence(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=4, replica_count=1)
-    all_names = list(cluster.names)
-    cluster.stop_nodes(all_names[2:], signal.SIGINT)
-    cluster.names = all_names[:2]
-    cluster.write_files()
-    revoke_account(cluster)
-    cluster.stop_nodes(cluster.names, signal.SIGINT)
-    cluster.names = all_names
-    cluster.write_files()
-    cluster.start_nodes()
-    verify_copied_revocation(cluster, all_names[2:], "alice")
+    cluster.stop_nodes(cluster.names[2:], signal.SIGINT)
+    assert cluster.run_hst("ctl", "revoke", "alice").wait_for_exit() == 1
+    cluster.stop_nodes(cluster.names[:2], signal.SIGINT)
+    cluster.start_controllers()
+    cluster.start_nodes(cluster.names[2:])
+    verify_saved_revocation(cluster, cluster.names[2:], "alice")
 
 
 @register_case
-def test_return_to_etcd_ignores_the_copy_of_an_earlier_etcd(cluster: Cluster) -> None:
-    def restart_nodes(prefix: str) -> None:
+def test_directory_follows_changes_of_the_store(cluster: Cluster) -> None:
+    def restart_cluster(prefix: str) -> None:
         cluster.stop_nodes(cluster.nodes, signal.SIGINT)
         cluster.extra_tables = f'[etcd]\nendpoints = ["{ETCD_URL}"]\nprefix = "{prefix}"\n' if prefix else ""
         cluster.create_files(gateway_count=1, replica_count=1)
+        cluster.start_controllers()
         cluster.start_nodes()
 
     cluster.start_etcd()
-    for prefix, command in (("/first/", "revoke"), ("", "unrevoke")):
-        restart_nodes(prefix)
-        cluster.check_hst("ctl", "--reply-timeout", "20s", command, "alice")
-    restart_nodes("/second/")
-    client = cluster.start_client("alice")
-    assert client.exchange_bytes(b"order"), client.errors
+    restart_cluster("/first/")
+    cluster.check_ctl("revoke", "alice")
+    restart_cluster("")
+    verify_saved_revocation(cluster, cluster.names, "alice")
+    cluster.check_ctl("unrevoke", "alice")
+    for prefix in ("/second/", "/first/"):
+        restart_cluster(prefix)
+        client = cluster.start_client("alice")
+        assert client.exchange_bytes(b"order"), client.errors
 
 
 @register_case

@@ -1,7 +1,6 @@
 """The completeness of the feed, and its cursor file."""
 
 from .cluster import Cluster
-from .empty_disk_cases import remove_start_markers
 from .process import wait_until
 from .registry import register_case
 
@@ -15,7 +14,6 @@ def test_feed_waits_for_node_that_an_erased_disk_has_not_heard(cluster: Cluster)
     cluster.check_hst("connect", "--account", "alice", data=b"order")
     cluster.stop_nodes(names)
     cluster.erase_disk("gateway-0")
-    remove_start_markers(cluster)  # Otherwise the nodes would not answer the feed at all.
     cluster.start_nodes(["gateway-0", "gateway-1"])
     commands = [("log", "--raw", "--timeout", "3s"), ("log", "--raw", "--name", "gateway-0")]
     for command in commands:

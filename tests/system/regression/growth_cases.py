@@ -1,6 +1,6 @@
-"""Nodes that join or leave a cluster whose members or operators have different directories."""
+"""Nodes that join or leave a cluster whose operators are on several machines."""
 
-from .access_cases import copy_operator_files, verify_copied_revocation
+from .access_cases import copy_operator_files, verify_saved_revocation
 from .cluster import Cluster
 from .registry import register_case
 
@@ -13,10 +13,10 @@ def test_cluster_grows_after_a_first_start_without_one_node(cluster: Cluster) ->
     cluster.run_command("hst", "ctl", "--cluster", other_file, "--reply-timeout", "5s", "revoke", "mallory")
     added_names = [f"gateway-{index}" for index in range(3, 9)]
     cluster.names += added_names
-    cluster.write_files()
+    cluster.publish_nodes()
     for name in added_names:
         cluster.start_node(name)
-    verify_copied_revocation(cluster, added_names, "mallory")
+    verify_saved_revocation(cluster, added_names, "mallory")
 
 
 @register_case

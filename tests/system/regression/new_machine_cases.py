@@ -2,10 +2,10 @@
 
 from .cluster import Cluster
 from .process import require_value
-from .registry import register_expected_failure
+from .registry import register_case
 
 
-@register_expected_failure
+@register_case
 def test_only_new_nodes_on_new_machines_start_no_empty_account(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2, application="counter")
     require_value(cluster.start_client("alice").exchange_line("a") == "1", "no first count")

@@ -80,7 +80,7 @@ def test_current_cursor_continues_after_node_removal(cluster: Cluster) -> None:
     require_value(cluster.check_hst("log", *CURSOR_OPTIONS) == b"1", "the cursor is not current")
     cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
     cluster.names.remove("gateway-0")
-    cluster.write_files()
+    cluster.publish_nodes("gateway-0")
     client.commit_bytes(b"2")
     time.sleep(3)
     feed = cluster.run_hst("log", *CURSOR_OPTIONS)

@@ -3,7 +3,7 @@
 import shutil
 import signal
 
-from .cluster import ETCD_URL, Cluster
+from .cluster import Cluster
 from .process import require_value, wait_until
 from .registry import register_case
 
@@ -25,41 +25,16 @@ def test_node_starts_after_a_crash_during_the_write_of_its_owner_file(cluster: C
     assert cluster.is_ready("gateway-0"), node.errors
 
 
-def verify_revocations_are_unknown_with_file(cluster: Cluster, file_name: str) -> None:
-    cluster.create_files(2)
-    directory = cluster.get_log_directory("gateway-0")
-    directory.mkdir(parents=True)
-    (directory / file_name).touch()
-    cluster.start_node("gateway-0")
-    require_value(wait_until(lambda: cluster.fetch_page("gateway-0", "/metrics")), "gateway-0 did not start")
-    assert (directory / "revocations-unknown").exists()
-
-
-@register_case
-def test_crash_during_the_first_write_leaves_the_revocations_unknown(cluster: Cluster) -> None:
-    verify_revocations_are_unknown_with_file(cluster, "revocations-unknown.a1B2c3")
-
-
-@register_case
-def test_unrelated_file_does_not_hide_an_empty_disk(cluster: Cluster) -> None:
-    verify_revocations_are_unknown_with_file(cluster, ".keep")
-
-
 @register_case
 def test_restored_copy_does_not_contact_the_original_cluster(cluster: Cluster) -> None:
-    cluster.extra_tables = f'[etcd]\nendpoints = ["{ETCD_URL}"]\n'
-    cluster.start_etcd()
-    cluster.create_files(2, application="counter")
-    cluster.check_hst("ctl", "publish")
-    cluster.start_nodes()
-    cluster.wait_for_replication()
+    cluster.start_cluster(2, application="counter")
     require_value(place_order(cluster) == b"1\n", "the first order failed")
     cluster.stop_nodes(cluster.names, signal.SIGINT)
     shutil.copytree(cluster.directory, cluster.directory / "copy")
     cluster.start_nodes()
     require_value(place_order(cluster) == b"2\n", "the second order failed")
 
-    # The copy's saved node list and its etcd both have the original's addresses, like a restored snapshot.
+    # The copy's saved views and its store have the original's addresses.
     copy = Cluster(cluster.directory / "copy")
     copy.file.write_text(cluster.file.read_text().replace("127.0.1.", "127.0.2."))
     try:
@@ -95,6 +70,7 @@ def test_drain_of_a_former_gateway_with_one_copy_fails(cluster: Cluster) -> None
     start_cluster_with_one_copy_of_an_order(cluster)
     table = 'name = "gateway-1"\nrole = '
     cluster.file.write_text(cluster.format_cluster_file().replace(table + '"gateway"', table + '"admission"'))
+    cluster.check_ctl("publish")
     cluster.start_nodes(["gateway-1"])
     check_only_node_with_orders_fails_its_drain(cluster)
 

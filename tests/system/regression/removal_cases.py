@@ -27,11 +27,11 @@ def test_drained_node_is_needed_until_a_removed_dead_node_is_replaced(cluster: C
     cluster.check_hst("ctl", "--reply-timeout", "20s", "drain", "gateway-0")
     cluster.stop_nodes(["gateway-1"])
     cluster.names.remove("gateway-1")
-    cluster.write_files()
+    cluster.publish_nodes("gateway-1")
     assert wait_until(lambda: cluster.list_members("admission-0") == ["admission-0", "gateway-0"])
     assert not wait_until(lambda: get_state(cluster, "gateway-0") == "drained", timeout=4)
     cluster.names.append("gateway-2")
-    cluster.write_files()
+    cluster.publish_nodes()
     cluster.start_nodes(["gateway-2"])
     assert wait_until(lambda: get_state(cluster, "gateway-0") == "drained")
 

@@ -30,12 +30,12 @@ def test_second_domain_is_removed_only_after_a_merge(cluster: Cluster) -> None:
     assert drain.wait_for_exit() == 1 and "failure_domain" in drain.errors, drain.errors
 
     cluster.domains["gateway-2"] = "first"
-    cluster.write_files()
+    cluster.publish_nodes()
 
     def has_one_domain() -> bool:
         return bool(cluster.query_json("status")["failure_domain_count"] == 1)
 
-    require_value(wait_until(has_one_domain, interval=0.3), "the nodes did not read the cluster file")
+    require_value(wait_until(has_one_domain, interval=0.3), "the nodes did not apply the change")
     cluster.check_hst("ctl", "drain", "gateway-2")
     assert cluster.stop_nodes(["gateway-2"], signal.SIGTERM) == [0]
     assert client.exchange_bytes(b"2", 25), client.errors

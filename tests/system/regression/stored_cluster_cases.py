@@ -6,8 +6,8 @@ import signal
 import tomllib
 from pathlib import Path
 
-from .cluster import Cluster, post_to_etcd
-from .process import wait_until
+from .cluster import CONTROLLER, Cluster, post_to_etcd
+from .process import require_value, wait_until
 from .registry import register_case
 
 FIXTURE_DIRECTORY = Path(__file__).parents[2] / "fixtures"
@@ -22,6 +22,13 @@ def sort_by_connection(lines: list[str]) -> list[str]:
 def unpack_fixture(cluster: Cluster, file_name: str) -> None:
     shutil.unpack_archive(FIXTURE_DIRECTORY / file_name, cluster.directory)
     cluster.names = [node["name"] for node in tomllib.loads(cluster.file.read_text())["nodes"]]
+
+
+def unpack_etcd_fixture(cluster: Cluster) -> None:
+    unpack_fixture(cluster, "2217f52b_etcd.tar.xz")
+    cluster.start_etcd()
+    for entry in json.loads((cluster.directory / "etcd_keys.json").read_text()):
+        post_to_etcd("/v3/kv/put", entry)
 
 
 def start_upgraded_cluster(cluster: Cluster) -> None:
@@ -127,10 +134,7 @@ def test_upgrade_opens_crashed_cluster_with_one_copy(cluster: Cluster) -> None:
 
 @register_case
 def test_upgrade_opens_cluster_with_etcd(cluster: Cluster) -> None:
-    unpack_fixture(cluster, "2217f52b_etcd.tar.xz")
-    cluster.start_etcd()
-    for entry in json.loads((cluster.directory / "etcd_keys.json").read_text()):
-        post_to_etcd("/v3/kv/put", entry)
+    unpack_etcd_fixture(cluster)
     start_upgraded_cluster(cluster)
     check_stored_feed(cluster, "--events", "--hex")
     check_stored_accounts(cluster)
@@ -145,3 +149,54 @@ def test_upgrade_opens_cluster_with_archive(cluster: Cluster) -> None:
     check_stored_feed(cluster, "--events", "--hex")
     check_stored_accounts(cluster, dave=6000)
     check_stored_directory(cluster)
+
+
+def move_to_own_machine(cluster: Cluster, name: str) -> Path:
+    """Returns the cluster file of a directory that has no other node's files, and no directory file."""
+    machine_directory = cluster.directory / "machines" / name
+    shutil.copytree(cluster.credentials_directory, machine_directory / "credentials")
+    (machine_directory / "logs").mkdir()
+    if name != CONTROLLER:
+        cluster.get_log_directory(name).rename(machine_directory / "logs" / name)
+    return Path(shutil.copy(cluster.file, machine_directory))
+
+
+@register_case
+def test_upgrade_collects_the_directory_from_separate_machines(cluster: Cluster) -> None:
+    unpack_fixture(cluster, "2217f52b_stopped.tar.xz")
+    cluster.check_command("hst", "init", "--directory", cluster.directory)
+    # Only the node that starts last has received the commands.
+    for name in cluster.names[:-1]:
+        (cluster.get_log_directory(name) / "directory-view.toml").unlink()
+    for name in (CONTROLLER, *cluster.names):
+        command = "controller" if name == CONTROLLER else "node"
+        process = cluster.start_process(
+            "hst", command, "--cluster", move_to_own_machine(cluster, name), "--name", name
+        )
+        require_value(process.wait_for_output(1), f"{name} did not start: {process.errors}")
+    cluster.wait_for_replication()
+    check_stored_directory(cluster)
+
+
+@register_case
+def test_upgrade_waits_for_an_absent_node_until_it_is_declared_lost(cluster: Cluster) -> None:
+    unpack_fixture(cluster, "2217f52b_stopped.tar.xz")
+    error = cluster.run_hst("node", "--name", "gateway-0")
+    assert error.wait_for_exit() == 2 and "hst init --directory" in error.errors, error.errors
+    cluster.check_command("hst", "init", "--directory", cluster.directory)
+    nodes = [cluster.start_node(name) for name in cluster.names[:-1]]
+    assert wait_until(lambda: all("start gateway-3, or" in node.errors for node in nodes)), nodes[0].errors
+    cluster.check_ctl("rebuild", "--lost", "gateway-3")
+    check_stored_accounts(cluster)
+    assert "revoked" in cluster.run_hst("connect", "--account", "mallory").errors
+
+
+@register_case
+def test_upgrade_refuses_a_cluster_file_that_lacks_a_member_in_etcd(cluster: Cluster) -> None:
+    unpack_etcd_fixture(cluster)
+    cluster.file.write_text(cluster.file.read_text().replace("gateway-3", "gateway-9"))
+    cluster.check_command("hst", "init", "--directory", cluster.directory)
+    for name in (*cluster.names[:-1], "gateway-9"):
+        cluster.start_node(name)
+    controller = cluster.controllers[CONTROLLER]
+    assert controller.wait_for_exit() == 2 and "gateway-3 is in etcd" in controller.errors, controller.errors

@@ -1,4 +1,4 @@
-"""The disk space of `directory-view.toml`, and of other files that are replaced atomically."""
+"""The disk space of a node's saved view, and of the files that are replaced atomically."""
 
 from .cluster import Cluster
 from .process import require_value, wait_until
@@ -10,12 +10,12 @@ def test_start_removes_the_temporary_files_of_interrupted_writes(cluster: Cluste
     cluster.create_files(gateway_count=1, replica_count=1)
     log_directory = cluster.get_log_directory("gateway-0")
     log_directory.mkdir(mode=0o700, parents=True)
-    view_path = log_directory / "directory-view.toml.hst-tmp.a1B2c3"
+    node_path = log_directory / "consumers.hst-tmp.a1B2c3"
     cursor_path = cluster.directory / "cursor.hst-tmp.a1B2c3"
-    view_path.touch()
+    node_path.touch()
     cursor_path.touch()
     cluster.start_nodes()
-    assert not view_path.exists(), "the node keeps its temporary file"
+    assert not node_path.exists(), "the node keeps its temporary file"
     cluster.start_hst("log", "--follow", "--cursor-file", cluster.directory / "cursor")
     assert wait_until(lambda: not cursor_path.exists()), "hst log keeps its temporary file"
 
@@ -24,8 +24,12 @@ def test_start_removes_the_temporary_files_of_interrupted_writes(cluster: Cluste
 def test_view_has_no_record_of_an_override_that_all_nodes_have_cleared(cluster: Cluster) -> None:
     cluster.create_files(gateway_count=1, replica_count=1)
     cluster.start_nodes()
-    path = cluster.get_log_directory("gateway-0") / "directory-view.toml"
     cluster.move_account("alice", "gateway-0")
-    require_value(wait_until(lambda: path.exists() and "alice" in path.read_text()), "the move has no record")
+    require_value(
+        wait_until(lambda: "overrides/alice" in cluster.read_saved_view("gateway-0")),
+        "the move has no record",
+    )
     cluster.check_hst("ctl", "clear-override", "--all")
-    assert wait_until(lambda: "alice" not in path.read_text(), 2), "the view still names the account"
+    assert wait_until(
+        lambda: "overrides/alice" not in cluster.read_saved_view("gateway-0"), 2
+    ), "the view still names the account"

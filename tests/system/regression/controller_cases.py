@@ -1,0 +1,69 @@
+"""Three controllers, each with its own etcd member."""
+
+import signal
+import tomllib
+
+from .cluster import Cluster
+from .process import require_value, wait_until
+from .registry import register_case
+
+CONTROLLERS = [f"controller-{index}" for index in range(3)]
+
+
+def verify_revocations(cluster: Cluster, accounts: list[str]) -> None:
+    for account in accounts:
+        assert cluster.query_json("--reply-timeout", "20s", "locate", account)["is_revoked"], account
+        assert "revoked" in cluster.run_hst("connect", "--account", account).errors
+
+
+@register_case
+def test_init_with_three_hosts_tolerates_the_loss_of_each_controller(cluster: Cluster) -> None:
+    options = ["--hosts", "127.0.1.[1-4]", "--application", "echo"]
+    cluster.check_command("hst", "init", "--directory", cluster.directory, *options)
+    tables = tomllib.loads(cluster.file.read_text())
+    assert [table["address"] for table in tables["controllers"]] == [
+        f"127.0.1.{index}:6999" for index in (1, 2, 3)
+    ]
+    cluster.controller_names = CONTROLLERS
+    for table in tables["nodes"]:
+        cluster.start_node(table["name"])
+    client = cluster.start_client("alice")
+    client.commit_bytes(b"order")
+    for name in CONTROLLERS:
+        cluster.stop_controllers([name])
+        cluster.erase_disk(name)
+        cluster.check_ctl("revoke", name)
+        assert client.exchange_bytes(b"order"), client.errors
+        cluster.start_controllers([name])
+        member_directory = cluster.get_log_directory(name) / "etcd" / "member" / "wal"
+        require_value(wait_until(member_directory.exists), cluster.controllers[name].errors)
+    verify_revocations(cluster, CONTROLLERS)
+
+
+@register_case
+def test_paused_controller_undoes_no_later_command(cluster: Cluster) -> None:
+    cluster.controller_names = CONTROLLERS
+    cluster.start_cluster(gateway_count=2)
+    for name in CONTROLLERS:
+        cluster.controllers[name].send_signal(signal.SIGSTOP)
+        cluster.check_ctl("revoke", name)
+        cluster.controllers[name].send_signal(signal.SIGCONT)
+    verify_revocations(cluster, CONTROLLERS)
+
+
+@register_case
+def test_directory_survives_a_change_to_three_controllers_and_the_loss_of_all(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=2)
+    cluster.check_ctl("revoke", "alice")
+    cluster.controller_names = CONTROLLERS
+    cluster.write_files()
+    cluster.start_controllers()
+    for name in cluster.names:
+        cluster.stop_nodes([name], signal.SIGTERM)
+        cluster.start_nodes([name])
+    cluster.check_ctl("revoke", "bob")
+    cluster.stop_controllers()
+    for name in CONTROLLERS:
+        cluster.erase_disk(name)
+    cluster.start_controllers()
+    verify_revocations(cluster, ["alice", "bob"])
