@@ -1,0 +1,1 @@
+hst_add_module(hst_sim_controller hst_simulator hst_controller)

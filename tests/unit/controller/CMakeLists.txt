@@ -1,0 +1,1 @@
+hst_add_test(controller_test hst_sim_controller hst_test_support)

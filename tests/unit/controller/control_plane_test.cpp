@@ -1,0 +1,181 @@
+#include "sim/controller/control_plane.h"
+
+#include <gmock/gmock.h>
+
+namespace hst::sim {
+namespace {
+
+using controller::Command;
+using controller::CommandResult;
+using testing::ElementsAre;
+using testing::HasSubstr;
+using testing::IsEmpty;
+
+Command make_revocation(const std::string& account) {
+  return {.request = controller::ChangeDirectory{{.revocations = {{make_account_revocation(account), true}}}},
+          .needs_every_node = true};
+}
+
+class ControlPlaneTest : public testing::Test {
+ protected:
+  void start_cluster(const ControlPlane::Config& config = {}) {
+    plane_.emplace(simulation_, config);
+    wait_for_convergence();
+  }
+
+  void wait_for_convergence() {
+    for (int count = 0; count < 300 && !plane_->have_nodes_converged(); ++count) simulation_.run_for(100ms);
+    ASSERT_TRUE(plane_->have_nodes_converged());
+  }
+
+  Host& get_node(std::size_t index) { return *plane_->get_nodes()[index]; }
+  Host& get_controller() { return *plane_->get_controllers()[0]; }
+  bool is_serving(std::size_t node) const { return plane_->find_directory(node) != nullptr; }
+  bool is_revoked(std::size_t node, const std::string& account) const {
+    return is_serving(node) &&
+           plane_->find_directory(node)->revocations.contains(make_account_revocation(account));
+  }
+  void stop_servers() {
+    for (Host* host : simulation_.get_servers()) host->kill_process();
+  }
+  void add_overrides(std::size_t count) {
+    DirectoryChange change;
+    for (std::size_t index = 0; index < count; ++index) change.overrides[std::to_string(index)] = "server0";
+    ASSERT_THAT(plane_->run_command({.request = controller::ChangeDirectory{change}}, 20s).unconfirmed_nodes,
+                IsEmpty());
+  }
+
+  Simulation simulation_{1};
+  std::optional<ControlPlane> plane_;
+};
+
+TEST_F(ControlPlaneTest, NodeServesOnlyAfterAFreshRead) {
+  start_cluster();
+  get_node(0).kill_process();
+  EXPECT_THAT(plane_->run_command(make_revocation("mallory")).unconfirmed_nodes, ElementsAre("server0"));
+  get_controller().kill_process();
+  get_node(0).start_process();
+  simulation_.run_for(60s);
+  EXPECT_FALSE(is_serving(0));
+  EXPECT_TRUE(is_serving(1));
+  get_controller().start_process();
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(0); }, 3s));
+  EXPECT_TRUE(is_revoked(0, "mallory"));
+}
+
+TEST_F(ControlPlaneTest, CommandSucceedsRightAfterACrashOfTheController) {
+  start_cluster();
+  get_controller().crash_process(10ms);
+  const CommandResult result = plane_->run_command(make_revocation("mallory"));
+  EXPECT_EQ(result.error, "");
+  EXPECT_THAT(result.unconfirmed_nodes, IsEmpty());
+}
+
+TEST_F(ControlPlaneTest, MachineWithAnOldStoreWaitsForASecondFailureDomain) {
+  start_cluster();
+  const MemoryDatabase old_store = plane_->get_store();
+  const MemoryDatabase old_disk = plane_->get_disk(0);
+  EXPECT_THAT(plane_->run_command(make_revocation("mallory")).unconfirmed_nodes, IsEmpty());
+  stop_servers();
+  plane_->get_store() = old_store;
+  plane_->get_disk(0) = old_disk;
+  get_controller().start_process();
+  get_node(0).start_process();
+  simulation_.run_for(60s);
+  EXPECT_FALSE(is_serving(0));
+  EXPECT_THAT(plane_->run_command(make_revocation("eve")).error, HasSubstr("start server1, server2"));
+  get_node(1).start_process();
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(0); }, 3s));
+  EXPECT_TRUE(is_revoked(0, "mallory"));
+  EXPECT_FALSE(is_revoked(0, "eve"));
+}
+
+TEST_F(ControlPlaneTest, LostStoreIsRebuiltFromOneNodeOnceTheOthersAreDeclaredLost) {
+  start_cluster();
+  add_overrides(3 * controller::kMaxPageRecordCount);
+  const DirectoryState expected = *plane_->find_directory(2);
+  stop_servers();
+  plane_->get_store() = {};
+  get_controller().start_process();
+  get_node(2).start_process();
+  simulation_.run_for(10s);
+  EXPECT_FALSE(is_serving(2));
+  EXPECT_THAT(plane_->run_command({.request = controller::RebuildStore{{"server0"}}}).error,
+              HasSubstr("server1"));
+  EXPECT_EQ(plane_->run_command({.request = controller::RebuildStore{{"server0", "server1"}}}).error, "");
+  plane_->get_disk(0) = {};
+  get_node(0).start_process();
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(0); }, 3s));
+  EXPECT_TRUE(*plane_->find_directory(0) == expected);
+}
+
+TEST_F(ControlPlaneTest, EmptyDisksDoNotMakeANewClusterWhileANodeIsAbsent) {
+  start_cluster();
+  plane_->run_command(make_revocation("mallory"));
+  stop_servers();
+  plane_->get_store() = plane_->get_disk(0) = plane_->get_disk(1) = {};
+  for (Host* host : {&get_controller(), &get_node(0), &get_node(1)}) host->start_process();
+  simulation_.run_for(60s);
+  EXPECT_FALSE(is_serving(0));
+  get_node(2).start_process();
+  wait_for_convergence();
+  EXPECT_TRUE(is_revoked(0, "mallory"));
+}
+
+TEST_F(ControlPlaneTest, ViewOfAnotherClusterIsRejected) {
+  Simulation other_simulation{2};
+  ControlPlane other_plane{other_simulation, {}};
+  other_plane.run_command(make_revocation("alice"));
+  start_cluster();
+  get_node(0).kill_process();
+  plane_->get_disk(0) = other_plane.get_disk(0);
+  get_node(0).start_process();
+  simulation_.run_for(5s);
+  EXPECT_FALSE(is_serving(0));
+  EXPECT_THAT(get_node(0).get_program<ClientProgram>().get_client().describe_delay(),
+              HasSubstr("another cluster"));
+  EXPECT_FALSE(is_revoked(1, "alice"));
+}
+
+TEST_F(ControlPlaneTest, StandbyTakesOverWithinThreeSecondsAndTheDeposedControllerYields) {
+  start_cluster({.controller_count = 3});
+  Host& deposed = *plane_->find_active_controller();
+  deposed.pause_process(4s);
+  const CommandResult result = plane_->run_command(make_revocation("mallory"), 3s);
+  EXPECT_EQ(result.error, "");
+  EXPECT_THAT(result.unconfirmed_nodes, IsEmpty());
+  simulation_.run_for(10s);
+  EXPECT_FALSE(deposed.get_program<ControllerProgram>().get_controller().is_active());
+  EXPECT_TRUE(plane_->have_nodes_converged());
+}
+
+TEST_F(ControlPlaneTest, NodeWithAFailedDiskAppliesARevocationButDoesNotConfirmIt) {
+  start_cluster();
+  SimulatedStore& disk = get_node(1).get_program<ClientProgram>().get_disk();
+  disk.set_fault(StoreFault::kLoseRequests);
+  EXPECT_THAT(plane_->run_command(make_revocation("mallory")).unconfirmed_nodes, ElementsAre("server1"));
+  EXPECT_TRUE(is_revoked(1, "mallory"));
+  disk.set_fault(StoreFault::kNone);
+  EXPECT_THAT(plane_->run_command(make_revocation("mallory")).unconfirmed_nodes, IsEmpty());
+}
+
+TEST_F(ControlPlaneTest, CostOfAChangeOrARestartDoesNotDependOnTheDirectory) {
+  start_cluster();
+  const auto count_records = [&] {
+    return get_node(0).get_program<ClientProgram>().get_applied_record_count();
+  };
+  for (const std::size_t override_count : {100, 100'000}) {
+    add_overrides(override_count);
+    const std::size_t initial_count = count_records();
+    plane_->run_command(make_revocation("mallory"));
+    EXPECT_EQ(count_records() - initial_count, 1);
+    get_node(1).crash_process(1ms);
+    get_controller().crash_process(1ms);
+    simulation_.run_for(5s);
+    EXPECT_EQ(count_records() - initial_count, 2);  // The record of the ended term.
+    EXPECT_EQ(get_node(1).get_program<ClientProgram>().get_applied_record_count(), 2);
+  }
+}
+
+}  // namespace
+}  // namespace hst::sim
