@@ -7,20 +7,27 @@
 
 namespace hst::runner {
 
-// The controller processes of one host. Calls for another host's controller have no effect.
+// The controller processes of one host, and their share of the events.
 class ControllerGroup {
  public:
   explicit ControllerGroup(const RunContext& context) : context_(context) {}
 
-  void start_controllers();
+  // Starts those that no event before `elapsed_time` has left killed.
+  void start_controllers(Duration elapsed_time);
   bool are_all_ready() const;
-  // Replaces a running process.
-  void start_controller(std::size_t index);
-  void kill_controller(std::size_t index) { processes_.erase(index); }
+  // Schedules the events from `elapsed_time` on.
+  void schedule_events(TimePoint start_time, Duration elapsed_time);
 
  private:
+  void start_controller(std::size_t index);
+  void apply_fault(std::size_t index, const scenario::Action& action);
+  const std::filesystem::path& get_data_directory(std::size_t index) const;
+  // Of the data directory at the scenario's start.
+  std::filesystem::path get_snapshot(std::size_t index) const;
+
   const RunContext& context_;
   std::map<std::size_t, std::unique_ptr<SupervisedProcess>> processes_;
+  std::map<std::size_t, TimePoint> resume_times_;
 };
 
 }  // namespace hst::runner

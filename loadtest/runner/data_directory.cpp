@@ -109,6 +109,12 @@ void DataDirectory::create_cluster(const RunConfig& config) {
     // Both throw if their file is missing. A host must not create its own authority or token keys.
     load_terminal_credentials(cluster_);
     load_token_keys(cluster_);
+    if (cluster_.runs_etcd_members() && !fs::exists(get_etcd_authority_path(cluster_))) {
+      throw_invalid_input(
+          "controller_count={} needs {}; create the credentials with \"hst init --hosts\" and at least three "
+          "hosts",
+          cluster_.controllers.size(), get_etcd_authority_path(cluster_).string());
+    }
   }
   ClusterConfig local_cluster = cluster_;
   local_cluster.nodes.clear();

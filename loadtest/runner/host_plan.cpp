@@ -24,7 +24,7 @@ constexpr std::size_t kMaxProbedHostCount = 8;
 
 std::size_t round_up(double value) { return static_cast<std::size_t>(std::ceil(value)); }
 
-std::vector<std::size_t> select_hosts(const std::vector<Host>& hosts, bool Host::*role) {
+std::vector<std::size_t> select_hosts(const std::vector<Host>& hosts, bool Host::* role) {
   std::vector<std::size_t> indexes;
   for (std::size_t index = 0; index < hosts.size(); ++index) {
     if (hosts[index].*role) indexes.push_back(index);
@@ -63,11 +63,17 @@ void assign_probes(const std::vector<Host>& hosts, const AddressAllocator& alloc
         addresses[(plan.host_index + index * addresses.size() / count) % addresses.size()]);
 }
 
-void assign_controller(const std::vector<Host>& hosts, const AddressAllocator& allocate_address,
-                       HostPlan& plan) {
-  const std::size_t host = select_hosts(hosts, &Host::has_servers).front();
-  plan.controllers.push_back(make_cluster_controller(0, allocate_address(host)));
-  if (host == plan.host_index) plan.local_controllers.push_back(0);
+void assign_controllers(const Scenario& scenario, const std::vector<Host>& hosts,
+                        const AddressAllocator& allocate_address, HostPlan& plan) {
+  const std::vector<std::size_t> server_hosts = select_hosts(hosts, &Host::has_servers);
+  for (std::size_t index = 0; index < scenario.controller_count; ++index) {
+    const std::size_t host = server_hosts[index % server_hosts.size()];
+    ClusterNode& controller =
+        plan.controllers.emplace_back(make_cluster_controller(index, allocate_address(host)));
+    if (scenario.controller_count > 1)
+      controller.peer_address = allocate_address(host);  // For its etcd member.
+    if (host == plan.host_index) plan.local_controllers.push_back(index);
+  }
 }
 
 // The proxies and terminals represent the network and other machines, which busy nodes would not slow. Many
@@ -157,7 +163,7 @@ HostPlan plan_host(const Scenario& scenario, const std::vector<Host>& hosts, std
   HostPlan plan{.host_index = host_index, .host_count = hosts.size(), .host_name = hosts[host_index].name};
   assign_nodes(scenario, hosts, allocate_address, plan);
   assign_probes(hosts, allocate_address, plan);
-  assign_controller(hosts, allocate_address, plan);
+  assign_controllers(scenario, hosts, allocate_address, plan);
   plan.node_nice_increment =
       compute_node_nice_increment(plan.local_nodes.size(), hosts[host_index].core_count);
   assign_proxies(scenario, hosts[host_index], plan);

@@ -70,7 +70,7 @@ class HostRun {
 
  private:
   void start_alone() {
-    start_servers({});
+    start_servers(Duration::zero());
     wait_for_log_groups();
     if (!log_on_terminals(read_clock() + kLogonTimeout)) throw_timeout(kLogonTimeout, "the logons");
     // The kernel would put processes that wake each other on one core.
@@ -82,13 +82,15 @@ class HostRun {
     const WallTime start_time = std::chrono::system_clock::now() + kNotificationTime;
     set_start_time(start_time);
     events_.schedule_events(*start_time_, Duration::zero());
+    controllers_.schedule_events(*start_time_, Duration::zero());
   }
 
   void start_with_other_hosts(const Coordination& coordination) {
     set_start_time(coordination.start_time);
     const Duration elapsed_time = read_clock() - *start_time_;
-    start_servers(replay_past_events(config_.scenario, elapsed_time));
+    start_servers(elapsed_time);
     events_.schedule_events(*start_time_, elapsed_time);
+    controllers_.schedule_events(*start_time_, elapsed_time);
     if (elapsed_time > config_.scenario.duration) return;
     wait_until_time(*start_time_ - coordination.setup_duration);
     if (!log_on_terminals(*start_time_) && !context_.data.is_resumed()) {
@@ -105,12 +107,13 @@ class HostRun {
     terminals_.set_start_time(start_time);
   }
 
-  void start_servers(const PastEvents& past_events) {
+  void start_servers(Duration elapsed_time) {
+    const PastEvents past_events = replay_past_events(config_.scenario, elapsed_time);
     const HostPlan& plan = config_.plan;
+    controllers_.start_controllers(elapsed_time);
     if (plan.local_nodes.empty()) return;
     print_progress(fmt::format("starting nodes: {}, proxy processes: {}", plan.local_nodes.size(),
                                plan.proxy_shards.size()));
-    controllers_.start_controllers();
     for (std::size_t shard = 0; shard < plan.proxy_shards.size(); ++shard) {
       std::string names;
       for (const NodeIndex node : plan.proxy_shards[shard])

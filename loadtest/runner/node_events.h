@@ -41,8 +41,7 @@ class NodeEvents {
   void apply_drain(std::size_t event_index, const scenario::Drain& drain);
   void apply_clone(std::size_t event_index, const scenario::Clone& clone);
   void apply_restart(std::size_t event_index, const scenario::Restart& restart);
-  void kill_node(
-      NodeIndex node, NodeGroup::Callback exit_callback = [] {});
+  void kill_node(NodeIndex node, NodeGroup::Callback exit_callback = [] {});
   void restart_drained_node(std::size_t event_index, NodeIndex node, Duration delay);
   void finish_restart(std::size_t event_index, NodeIndex node);
   bool is_restart_pending(std::size_t event_index, NodeIndex node) const;

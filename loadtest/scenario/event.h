@@ -157,6 +157,8 @@ struct Event {
   Action action;
   std::string label;  // The action and its subject, such as "drain gateway-[0-1]".
   std::string name;   // If set, the report counts the handoff states that this event met.
+  // The controllers that a Kill, Restart or Pause hits too. Its nodes may then be empty.
+  std::vector<std::size_t> controllers;
 };
 
 }  // namespace hst::scenario

@@ -21,6 +21,13 @@ std::optional<NodeIndex> find_node(const Scenario& scenario, const std::string& 
   return node;
 }
 
+std::optional<std::size_t> find_controller(const Scenario& scenario, const std::string& name) {
+  for (std::size_t index = 0; index < scenario.controller_count; ++index) {
+    if (name == fmt::format("controller-{}", index)) return index;
+  }
+  return std::nullopt;
+}
+
 class EventParser {
  public:
   EventParser(const TomlValue& table, const Scenario& scenario)
@@ -55,7 +62,14 @@ class EventParser {
     const auto& [name, parse_action] = kActions[table_.get("action").as_choice(names)];
     label_ = name;
     Action action = (this->*parse_action)();
-    return {at_, std::move(action), label_};
+    if (!controllers_.empty() && !std::holds_alternative<Kill>(action) &&
+        !std::holds_alternative<Restart>(action) && !std::holds_alternative<Pause>(action)) {
+      table_.get("action").fail("only kill, restart and pause apply to a controller");
+    }
+    return {.at = at_,
+            .action = std::move(action),
+            .label = label_,
+            .controllers = {controllers_.begin(), controllers_.end()}};
   }
 
  private:
@@ -197,6 +211,10 @@ class EventParser {
     std::set<NodeIndex> nodes;
     for (const TomlValue& value : table_.get(key).as_list()) {
       for (const std::string& name : value.parse_with(expand_node_range)) {
+        if (const std::optional<std::size_t> controller = find_controller(scenario_, name)) {
+          controllers_.insert(*controller);
+          continue;
+        }
         const std::optional<NodeIndex> node = find_node(scenario_, name);
         if (!node) {
           value.fail(fmt::format("unknown node {}; the nodes are admission-[0-{}] and gateway-[0-{}]",
@@ -207,13 +225,13 @@ class EventParser {
       }
       extend_label(key, value);
     }
-    if (nodes.empty()) table_.get(key).fail("must name at least one node");
+    if (nodes.empty() && controllers_.empty()) table_.get(key).fail("must name at least one node");
     return {nodes.begin(), nodes.end()};
   }
 
   NodeSet parse_gateways(std::string_view key) {
     NodeSet nodes = parse_nodes(key);
-    if (!scenario_.is_gateway(nodes.front())) {
+    if (!nodes.empty() && !scenario_.is_gateway(nodes.front())) {
       table_.get(key).fail(scenario_.get_node_name(nodes.front()) + " is not a gateway");
     }
     return nodes;
@@ -241,6 +259,7 @@ class EventParser {
   const TomlValue& table_;
   const Scenario& scenario_;
   Duration at_;
+  std::set<std::size_t> controllers_;
   std::string label_;
 };
 

@@ -46,6 +46,7 @@ struct Scenario {
   Duration duration{};
   std::uint32_t admission_count = 1;
   std::uint32_t gateway_count = 2;
+  std::uint32_t controller_count = 1;  // Several run an etcd.
   Link server_link;
   bool is_traced = false;
   std::string node_settings;         // The body of the [node] table as TOML text, for the cluster file.

@@ -185,6 +185,8 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
   if (const auto value = root.find("seed")) scenario.seed = value->as_integer();
   parse_optional_key(root, "admission_count", scenario.admission_count, parse_node_count);
   parse_optional_key(root, "gateway_count", scenario.gateway_count, parse_node_count);
+  if (const auto value = root.find("controller_count"))
+    scenario.controller_count = static_cast<std::uint32_t>(value->as_integer(1, 7));
   if (const auto table = root.find("server_link"))
     scenario.server_link = apply_update({}, parse_server_link_update(*table));
 

@@ -43,7 +43,7 @@ std::unique_ptr<Program> ControlPlane::start_program(Process& process, EndpointC
         process,
         controller::ControllerConfig{.controller_index = index - config_.node_count,
                                      .controller_count = config_.controller_count,
-                                     .initial_directory = {.members = members_},
+                                     .initial_nodes = members_,
                                      .endpoint = std::move(endpoint),
                                      .clock = [&process] { return process.get_local_time(); }},
         store_, config_.store_delay);

@@ -208,8 +208,7 @@ void ClusterController::send_paced_request(const NodeNames& nodes, const Request
   check_nodes(nodes);
   check_nodes(request.policy.targets, NodeRole::kGateway);
   if (request.policy.rate == 0) {
-    return send_requests(
-        nodes, [&](const std::string&) { return request; }, callback, start_callback);
+    return send_requests(nodes, [&](const std::string&) { return request; }, callback, start_callback);
   }
   send_request(select_running_nodes(nodes), count_request, [=, this](const OperationResult& counts) {
     NodeNames reachable_nodes;
@@ -244,8 +243,7 @@ void ClusterController::send_paced_request(const NodeNames& nodes, const Request
 void ClusterController::send_request(const NodeNames& nodes, const ControlRequest::Body& request,
                                      const Callback& callback) {
   check_nodes(nodes);
-  send_requests(
-      nodes, [&](const std::string&) { return request; }, callback);
+  send_requests(nodes, [&](const std::string&) { return request; }, callback);
 }
 
 void ClusterController::send_command(controller::Command command, const DirectoryCallback& callback) {

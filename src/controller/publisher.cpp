@@ -32,13 +32,13 @@ void Publisher::add_subscriber(ClientLink& link) {
                           .replaces_view = !takes_delta};
   due_handles_.insert(handle);
   if (link.get_node_name().empty()) return;
-  node_handles_[link.get_node_name()] = handle;
+  node_handles_[link.get_node_name()].push_back(handle);
   revoked_nodes_.erase(link.get_node_name());
 }
 
 void Publisher::remove_link(const ClientLink& link) {
   const ConnectionHandle handle = link.channel.get_handle();
-  subscribers_.erase(handle);
+  if (subscribers_.erase(handle) > 0) std::erase(node_handles_[link.get_node_name()], handle);
   due_handles_.erase(handle);
   commands_.remove_if([&](PendingCommand& command) {
     if (command.link == &link) timers_.cancel_timer(command.timer);
@@ -96,9 +96,8 @@ void Publisher::send_page(Subscriber& subscriber) const {
 }
 
 const Publisher::Subscriber* Publisher::find_node(const std::string& name) const {
-  const auto handle = node_handles_.find(name);
-  const auto entry = handle == node_handles_.end() ? subscribers_.end() : subscribers_.find(handle->second);
-  return entry == subscribers_.end() ? nullptr : &entry->second;
+  const auto entry = node_handles_.find(name);
+  return entry == node_handles_.end() || entry->second.empty() ? nullptr : &subscribers_.at(entry->second.back());
 }
 
 bool Publisher::has_confirmed(const std::string& name, const PendingCommand& command) const {

@@ -70,7 +70,8 @@ class Publisher {
   const ClusterState& state_;
   server::TimerQueue& timers_;
   std::map<ConnectionHandle, Subscriber> subscribers_;
-  std::map<std::string, ConnectionHandle> node_handles_;  // Of each node's latest subscription.
+  // In the order of their subscriptions. Only the last counts, since the others are usually dead processes.
+  std::map<std::string, std::vector<ConnectionHandle>> node_handles_;
   std::set<ConnectionHandle> due_handles_;
   std::uint64_t published_number_ = 0;
   std::set<std::string> revoked_nodes_;

@@ -49,8 +49,7 @@ Variant make_named_alternative(const nlohmann::json& object, TypeNames type_name
   if (type == type_names.end()) throw_invalid_input("unknown control message type {:.100?}", type_name);
   return [&]<std::size_t... Indexes>(std::index_sequence<Indexes...>) {
     return std::array{Variant{std::in_place_index<Indexes>}...}[type - type_names.begin()];
-  }
-  (std::make_index_sequence<std::variant_size_v<Variant>>{});
+  }(std::make_index_sequence<std::variant_size_v<Variant>>{});
 }
 
 inline std::string format_json_line(const nlohmann::json& object) {

@@ -57,7 +57,8 @@ ValueBinding bind_value(Duration* target) {
 }
 
 template <typename Number>
-requires std::is_arithmetic_v<Number> ValueBinding bind_value(Number* target) {
+  requires std::is_arithmetic_v<Number>
+ValueBinding bind_value(Number* target) {
   return {std::is_integral_v<Number> ? "INTEGER" : "NUMBER", fmt::format("{}", *target),
           [target](const std::string& text) { *target = parse_number<Number>(text); }};
 }

@@ -124,6 +124,10 @@ TEST_F(FaultScenarioTest, GroupFailuresDuringLossyHandoffs) {
   expect_failover_pass("group_failures_lossy", "8s");
 }
 
+TEST_F(FaultScenarioTest, ControllerFailures) {
+  expect_reduced_pass("controller_failures", {{"order_rate = 4000", "order_rate = 400"}});
+}
+
 TEST_F(FaultScenarioTest, SlowDisk) {
   expect_reduced_pass("slow_disk", {{"count = 1500, order_rate = 9000", "count = 300, order_rate = 900"},
                                     {"min = 400", "min = 80"}});

@@ -26,7 +26,7 @@ class LocalController {
  public:
   LocalController(EventLoop& loop, const ClusterConfig& cluster)
       : store_(create_database(), [&loop](std::function<void()> task) { loop.post(std::move(task)); }),
-        controller_({.initial_directory = {.members = cluster.nodes},
+        controller_({.initial_nodes = cluster.nodes,
                      .endpoint = {.credentials = load_node_credentials(cluster, "controller-0")},
                      .clock = read_clock},
                     store_),
