@@ -128,7 +128,7 @@ class AccountAudit:
 
 async def run_audit(program: Program, record: Record) -> None:
     cluster = Cluster(program, record, NODES)
-    await cluster.create_files()
+    await cluster.set_up()
     audit = AccountAudit(cluster)
     try:
         await audit.run_workload()

@@ -228,9 +228,10 @@ async def remove_members_from_directory(group: LaggingGroup) -> None:
     path = group.cluster.directory / "cluster.toml"
     text = path.read_text()
     await group.kill_nodes(dict.fromkeys(nodes, "keep"))
-    group.remove_from_cluster_file(*nodes)
+    await group.remove_lost_nodes(*nodes)
     await asyncio.sleep(2 * ELECTION_DELAY_S)
     path.write_text(text)
+    await group.cluster.publish_nodes()
     await group.start_nodes(*nodes)
 
 

@@ -23,7 +23,7 @@ async def run_case(cluster: Cluster, case: Case) -> tuple[list[str], list[str]]:
     """Returns each client's outcome, and the missed states. Violations are incidents of the record."""
     cluster.is_traced = not case.starts_with_laggard
     cluster.machines = dict(zip(cluster.nodes, case.machines))
-    await cluster.create_files()
+    await cluster.set_up()
     group = LaggingGroup(cluster)
     try:
         async with asyncio.timeout(COMMAND_TIMEOUT_S + case.is_slow * 2 * ANSWER_RETENTION_S):

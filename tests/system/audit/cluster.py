@@ -17,6 +17,7 @@ from .record import Command, Incident, Record
 
 FIRST_PORT = 10000  # Below the ephemeral ports, so no client takes a stopped node's port.
 ADDRESS_KEYS = ("address", "public_address", "peer_address")
+CONTROLLER = "controller-0"
 REPAIR_TIMEOUT_S = 60
 
 
@@ -31,6 +32,7 @@ class Cluster:
         self.record = record
         self.directory = record.directory / "cluster"
         self.option = f"--cluster={self.directory / 'cluster.toml'}"
+        self.store_file = self.directory / "logs" / CONTROLLER / "store.db"
         self.processes: dict[str, Process] = {}
         self.block_devices: dict[str, BlockDevice] = {}
         # A process ID has 22 bits, so the address is unique and below the proxy's aliases.
@@ -51,7 +53,7 @@ class Cluster:
     def report_incident(self, description: str) -> None:
         self.record.incidents.append(Incident(time.time(), description))
 
-    def format_cluster_file(self, replication_settings: list[str]) -> str:
+    def format_cluster_file(self, replication_settings: list[str], has_controller: bool = True) -> str:
         settings = self.record.settings
         lines = [
             "[node]",
@@ -60,6 +62,12 @@ class Cluster:
             f"log_retention_size = {settings.retention_size}",
             *replication_settings,
         ]
+        if has_controller:
+            lines += [
+                "[[controllers]]",
+                f'name = "{CONTROLLER}"',
+                f'address = "{self.host}:{self.first_port - 1}"',
+            ]
         for node in self.nodes:
             lines += ["[[nodes]]", f'name = "{node}"', f'role = "{node.partition("-")[0]}"']
             lines += ['{} = "{}:{}"'.format(key, *self.get_address(node, key)) for key in ADDRESS_KEYS]
@@ -68,17 +76,19 @@ class Cluster:
                 lines.append(f'failure_domain = "{self.machines[node]}"')
         return "\n".join(lines) + "\n"
 
-    async def create_files(self) -> None:
+    async def set_up(self) -> None:
+        """Creates the files, and starts the controller."""
         settings = self.record.settings
         replication_settings = [f"replica_count = {settings.replica_count}"]
         if settings.is_sequential:
             replication_settings.append(f'repair_delay = "{settings.liveness_timeout_s}s"')
         self.directory.mkdir()
         (self.directory / "cluster.toml").write_text(self.format_cluster_file(replication_settings))
-        self.released_cluster_file.write_text(self.format_cluster_file([]))
+        self.released_cluster_file.write_text(self.format_cluster_file([], has_controller=False))
         for node in self.nodes if settings.has_block_devices else []:
             self.block_devices[node] = BlockDevice(self.get_log_directory(node).parent)
         await self.run_init()
+        await self.start_controller()
 
     async def stop_servers(self) -> None:
         await asyncio.gather(*map(self.stop_server, list(self.processes)))
@@ -100,6 +110,24 @@ class Cluster:
             raise RuntimeError(f"{name} did not start; see {stderr_path}")
         self.processes[name] = process
         return process
+
+    async def start_controller(self) -> None:
+        await self.start_server(CONTROLLER, "controller", "--name", CONTROLLER)
+
+    async def replace_store(self, content: bytes | None) -> None:
+        """Restarts the controller with that file, or with none."""
+        await self.stop_server(CONTROLLER)
+        self.store_file.unlink()
+        if content is not None:
+            self.store_file.write_bytes(content)
+        await self.start_controller()
+
+    async def publish_nodes(self, *lost_nodes: str) -> None:
+        result = await self.run_control(
+            "--reply-timeout=20s", "publish", *(f"--lost={node}" for node in lost_nodes)
+        )
+        if result.exit_status != 0:
+            self.report_incident(f"hst ctl publish failed: {result}")
 
     async def start_node(self, node: str) -> None:
         options = [f"--trace-file={self.directory / node}.trace"] if self.is_traced else []

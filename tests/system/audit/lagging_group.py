@@ -110,16 +110,11 @@ class LaggingGroup:
             await asyncio.to_thread(self.injectors[node].damage_disk, variant)
         self.relay.cut_links.clear()
 
-    def save_empty_revocation_lists(self, *nodes: str) -> None:
-        """These nodes with empty disks then serve, although too few others run to supply the revocations."""
-        for directory in map(self.cluster.get_log_directory, nodes):
-            directory.mkdir(parents=True, exist_ok=True)
-            (directory / "directory-view.toml").write_text("undrained = []")
-
-    def remove_from_cluster_file(self, *nodes: str) -> None:
+    async def remove_lost_nodes(self, *nodes: str) -> None:
         path = self.cluster.directory / "cluster.toml"
         tables = path.read_text().split("[[nodes]]")
         path.write_text("[[nodes]]".join(each for each in tables if not any(node in each for node in nodes)))
+        await self.cluster.publish_nodes(*nodes)
 
     async def start_nodes(self, *nodes: str) -> None:
         await asyncio.gather(*map(self.cluster.start_node, nodes))

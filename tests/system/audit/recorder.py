@@ -137,7 +137,7 @@ class Recorder:
 
     async def record_run(self) -> None:
         try:
-            await self.cluster.create_files()
+            await self.cluster.set_up()
             await asyncio.gather(*map(self.cluster.start_node, NODES))
             if self.settings.is_replicated:
                 await self.record_replicated_run()

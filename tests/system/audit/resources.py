@@ -41,7 +41,7 @@ def sample_resources(cluster: Cluster, node: str) -> None:
         process_directory = Path(f"/proc/{cluster.processes[node].pid}")
         _, resident, shared, *_ = map(int, (process_directory / "statm").read_text().split())
         paths = set(cluster.get_log_directory(node).iterdir())
-        view_paths = {path for path in paths if "directory-view.toml" in path.name}
+        view_paths = {path for path in paths if path.name.startswith("view.")}
         cluster.record.samples.append(
             ResourceSample(
                 node=node,

@@ -9,7 +9,7 @@ from .cluster import Cluster
 from .lagging_group import COMMITTED_SIZE, INPUT, LaggingGroup
 
 ACCOUNT = "revoked"
-RELOAD_DELAY_S = 1.5  # Nodes read the directory file twice a second.
+RECONNECT_DELAY_S = 1.5  # For the nodes to reach a restarted controller.
 
 
 async def check_logon(cluster: Cluster, step: str, is_revoked: bool) -> None:
@@ -26,30 +26,29 @@ async def change_revocation(cluster: Cluster, command: str) -> None:
     await check_logon(cluster, command, is_revoked=command == "revoke")
 
 
-async def replace_directory_file(group: LaggingGroup, text: str | None) -> None:
-    """The file gets `text`, or is deleted if that is None. The second round follows an unrevoke."""
-    cluster, path = group.cluster, group.cluster.directory / "directory.toml"
+async def replace_store(group: LaggingGroup, variant: str) -> None:
+    """The controller's store is deleted, old or invalid. The second round follows an unrevoke."""
+    cluster = group.cluster
     group.relay.cut_links.clear()
     for command in 2 * ("revoke", "unrevoke"):
+        contents = {"deleted": None, "old": cluster.store_file.read_bytes(), "invalid": bytes(range(256))}
         await change_revocation(cluster, command)
-        path.unlink(missing_ok=True)
-        if text is not None:
-            path.write_text(text)
-        await asyncio.sleep(RELOAD_DELAY_S)
-        await check_logon(cluster, "the file's replacement", is_revoked=command == "revoke")
+        await cluster.replace_store(contents[variant])
+        await asyncio.sleep(RECONNECT_DELAY_S)
+        await check_logon(cluster, "the store's replacement", is_revoked=command == "revoke")
         await group.kill_nodes(dict.fromkeys(cluster.nodes, "keep"))
+        await cluster.replace_store(contents["deleted" if variant == "invalid" else variant])
         await group.start_nodes(*cluster.nodes)
         await check_logon(cluster, "a power loss", is_revoked=command == "revoke")
-        path.unlink(missing_ok=True)
 
 
 async def resume_revoked_account(group: LaggingGroup) -> None:
-    """The owner misses the revocation, and the directory file is lost before its client fails over."""
+    """The owner misses the revocation, and the controller's store is lost before its client fails over."""
     group.signal_clients(signal.SIGSTOP)
     await group.kill_nodes({group.owner: "empty"})
     await group.cluster.run_control("revoke", "resuming")
-    (group.cluster.directory / "directory.toml").unlink()
-    await asyncio.sleep(RELOAD_DELAY_S)
+    await group.cluster.replace_store(None)
+    await asyncio.sleep(RECONNECT_DELAY_S)
     group.write_input(len(INPUT))
     group.signal_clients(signal.SIGCONT)
     await group.clients["resuming"].wait()
@@ -58,6 +57,6 @@ async def resume_revoked_account(group: LaggingGroup) -> None:
 
 
 FAULTS: dict[str, Callable[[LaggingGroup], Awaitable[None]]] = {
-    f"revocation_with_{name}_directory": partial(replace_directory_file, text=text)
-    for name, text in {"deleted": None, "old": "revoked = []\n", "invalid": "revoked = ["}.items()
+    f"revocation_with_{variant}_store": partial(replace_store, variant=variant)
+    for variant in ("deleted", "old", "invalid")
 }

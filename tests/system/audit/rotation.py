@@ -4,7 +4,7 @@ import asyncio
 import signal
 import time
 
-from .cluster import Cluster
+from .cluster import CONTROLLER, Cluster
 from .plan import NODES
 from .program import send_signal
 
@@ -21,5 +21,5 @@ async def rotate_credentials(cluster: Cluster, end_time: float) -> None:
             # The interval exceeds every pause, so no node is more than one token key behind.
             token_key_due_time = time.time() + 3 * cluster.record.settings.liveness_timeout_s
         await cluster.run_init(*options)
-        for node in cluster.processes.keys() & NODES:
-            send_signal(cluster.processes[node], signal.SIGHUP)
+        for name in cluster.processes.keys() & {*NODES, CONTROLLER}:
+            send_signal(cluster.processes[name], signal.SIGHUP)

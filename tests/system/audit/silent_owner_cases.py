@@ -74,7 +74,7 @@ async def destroy_drained_voters(group: LaggingGroup) -> None:
 async def remove_owner_after_drained_voters(group: LaggingGroup) -> None:
     """Once the operator has declared the owner lost, the feed must be complete."""
     await destroy_drained_voters(group)
-    group.remove_from_cluster_file(group.owner)
+    await group.remove_lost_nodes(group.owner)
 
 
 async def read_log_after_skipped_generations(group: LaggingGroup) -> None:

@@ -19,9 +19,6 @@ async def crash_group_of_two(group: LaggingGroup, role: str, variant: str) -> No
     group.holder, group.laggard = sorted((group.holder, group.laggard))  # The admission node must run.
     await asyncio.gather(*map(stop_process, group.clients.values()))
     await group.kill_nodes(dict.fromkeys(group.cluster.nodes, "empty"))
-    # Nodes that have run before wait for the laggard's revocations. Without the markers, the cluster is new.
-    for path in group.cluster.directory.glob("credentials/nodes/*.started"):
-        path.unlink()
     await group.start_nodes(group.owner, group.holder)
     group.written_size = 0
     await group.start_clients()
@@ -39,10 +36,9 @@ async def restart_laggard_first(group: LaggingGroup, role: str, variant: str) ->
     """The laggard and the node with the bad disk, if there is one, run before any complete copy returns."""
     await crash_group_of_two(group, role, variant)
     first_nodes = {group.laggard} if variant == "keep" else {group.laggard, getattr(group, role)}
-    group.save_empty_revocation_lists(group.laggard)
     start = asyncio.create_task(group.start_nodes(*first_nodes))  # A single node does not become ready.
     await asyncio.sleep(ELECTION_DELAY_S)
-    # The feed has not tested a node that it could not reach, such as one that waits for the revocations.
+    # The feed has not tested a node that it could not reach, such as one that waits for the controller.
     while first_nodes & parse_unreachable_nodes(await group.check_feed("plain", "--timeout=3s")):
         pass
     await asyncio.gather(start, group.start_nodes(*(set(group.cluster.nodes) - first_nodes)))

@@ -52,6 +52,7 @@ class IsolatedClusterTestCase(unittest.IsolatedAsyncioTestCase):
         self.node_command = ["hst", "node"]
         self.processes: dict[str, Process] = {}
         text = "[node]\napplication = 'echo'\n"
+        text += "[[controllers]]\nname = 'controller-0'\naddress = '127.0.1.200:7000'\n"
         for index, name in enumerate(DEFAULT_HOSTS):
             text += f"[[nodes]]\nname = '{name}'\nrole = '{name[:-2]}'\naddress = '{name}.test:700{index}'\n"
             text += node_keys.format(index=index) + "\n"
@@ -74,6 +75,9 @@ class IsolatedClusterTestCase(unittest.IsolatedAsyncioTestCase):
         self.assertTrue(await asyncio.wait_for(process.stdout.readline(), TIMEOUT), self.read_log(name))
 
     async def start_nodes(self, *names: str) -> None:
+        """The first call also starts the controller."""
+        if "controller-0" not in self.processes:
+            await self.start_process("controller-0", "hst", "controller", "--name", "controller-0")
         for name in names or DEFAULT_HOSTS:
             await self.start_process(name, *self.node_command, "--name", name)
 
@@ -90,7 +94,7 @@ class IsolatedClusterTestCase(unittest.IsolatedAsyncioTestCase):
             while json.loads(await self.run_command("ctl", "--json", "status"))["under_replicated_count"]:
                 await asyncio.sleep(0.1)
 
-    async def publish_to_etcd(self) -> None:
+    async def use_etcd(self) -> None:
         url, peer_url = "http://127.0.0.1:2379", "http://127.0.0.1:2380"
         options = f"--listen-client-urls={url} --advertise-client-urls={url} --listen-peer-urls={peer_url}"
         options += f" --initial-advertise-peer-urls={peer_url} --initial-cluster=default={peer_url}"
@@ -99,8 +103,6 @@ class IsolatedClusterTestCase(unittest.IsolatedAsyncioTestCase):
         )
         self.addAsyncCleanup(kill_process, etcd)
         self.cluster_file.write_text(f"{self.cluster_file.read_text()}[etcd]\nendpoints = ['{url}']\n")
-        command = ["hst", "ctl", "--cluster", str(self.cluster_file), "publish"]
-        await wait_until(lambda: subprocess.run(command, capture_output=True).returncode == 0)
 
     def read_log(self, name: str) -> str:
         return (self.directory / f"{name}.log").read_text()

@@ -60,14 +60,27 @@ class NameTest(IsolatedClusterTestCase):
 
     async def test_names_that_are_published_to_etcd_are_resolved_again(self) -> None:
         await self.create_cluster()
-        await self.publish_to_etcd()
+        await self.use_etcd()
         await self.start_nodes()
+        await self.check_connect_command()
         await self.restart_node_at("gateway-1", "127.0.2.3")
         await self.move_account("gateway-0")
         reader, writer = await hst.log_on([("admission-0.test", 7000)], self.config, self.token)
         await self.move_account("gateway-1")
         await self.check_echo(reader, writer)
         self.assertEqual(writer.get_extra_info("peername"), ("127.0.2.3", 7002))
+
+    async def test_nodes_follow_the_controller_to_a_new_address(self) -> None:
+        await self.create_cluster()
+        self.cluster_file.write_text(
+            self.cluster_file.read_text().replace("127.0.1.200", "controller-0.test")
+        )
+        write_hosts(DEFAULT_HOSTS | {"controller-0": "127.0.1.200"})
+        await self.start_nodes()
+        await kill_process(self.processes["controller-0"])
+        write_hosts(DEFAULT_HOSTS | {"controller-0": "127.0.2.200"})
+        await self.start_process("controller-0", "hst", "controller", "--name", "controller-0")
+        await self.run_command("ctl", "--reply-timeout", "40s", "revoke", "alice")
 
     async def test_generated_cluster_file_keeps_host_names(self) -> None:
         await self.create_cluster()

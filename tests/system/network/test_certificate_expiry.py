@@ -1,7 +1,7 @@
 import signal
 from http.client import HTTPConnection
 
-from isolated_cluster import IsolatedClusterTestCase, run_init, wait_until
+from isolated_cluster import DEFAULT_HOSTS, IsolatedClusterTestCase, run_init, wait_until
 
 
 def fetch_readiness(node_index: int) -> tuple[int, bytes]:
@@ -22,7 +22,7 @@ class CertificateExpiryTest(IsolatedClusterTestCase):
 
     async def wait_for_readiness(self, *expected: object) -> None:
         await wait_until(
-            lambda: {fetch_readiness(index) for index in range(len(self.processes))} == {expected}
+            lambda: {fetch_readiness(index) for index in range(len(DEFAULT_HOSTS))} == {expected}
         )
 
     async def test_nodes_are_not_ready_until_their_certificates_are_renewed(self) -> None:
@@ -32,7 +32,7 @@ class CertificateExpiryTest(IsolatedClusterTestCase):
         await self.rotate_certificates("6s")
         await self.wait_for_readiness(503, b"certificate_expired\n")
         message = "has expired, so logons"
-        await wait_until(lambda: all(message in self.read_log(name) for name in self.processes))
+        await wait_until(lambda: all(message in self.read_log(name) for name in DEFAULT_HOSTS))
         await self.rotate_certificates("1h")
         await self.wait_for_readiness(200, b"serving\n")
         await self.check_connect_command()

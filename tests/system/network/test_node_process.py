@@ -1,4 +1,5 @@
 import asyncio
+import json
 import os
 import pathlib
 import re
@@ -69,6 +70,7 @@ class OperationTest(IsolatedClusterTestCase):
         await self.create_cluster()
 
     async def test_node_notifies_the_service_manager(self) -> None:
+        await self.start_nodes("admission-0")
         for name, path in [("gateway-0", "@hst-notify"), ("gateway-1", str(self.directory / "notify"))]:
             manager = self.enterContext(socket.socket(socket.AF_UNIX, socket.SOCK_DGRAM))
             manager.bind(path.replace("@", "\0"))
@@ -76,19 +78,23 @@ class OperationTest(IsolatedClusterTestCase):
                 await self.start_nodes(name)
             self.assertEqual(manager.recv(100, socket.MSG_DONTWAIT), b"READY=1")
 
-    async def test_undrain_clears_the_state_of_a_removed_gateway(self) -> None:
+    async def test_removal_clears_the_mark_and_the_overrides_of_a_gateway(self) -> None:
         await self.start_nodes()
         await self.move_account("gateway-1")
         await self.run_command("ctl", "drain", "gateway-1")
         await kill_process(self.processes["gateway-1"])
-        self.cluster_file.write_text(self.cluster_file.read_text().rpartition("[[nodes]]")[0])
-        directory_file = self.directory / "directory.toml"
-        self.assertEqual(directory_file.read_text().count("gateway-1"), 2)
+        original_text = self.cluster_file.read_text()
+        self.cluster_file.write_text(original_text.rpartition("[[nodes]]")[0])
+        await self.run_command("ctl", "publish")
+        self.assertIsNone(json.loads(await self.run_command("ctl", "--json", "locate", "alice"))["override"])
         await self.run_command("ctl", "undrain", "gateway-1")
-        self.assertNotIn("gateway-1", directory_file.read_text())
         self.assertIn(
-            "unknown node", await self.run_command("ctl", "undrain", "gateway-1", expected_status=2)
+            "unknown node", await self.run_command("ctl", "undrain", "gateway-9", expected_status=2)
         )
+        self.cluster_file.write_text(original_text)
+        await self.run_command("ctl", "publish")
+        await self.start_nodes("gateway-1")
+        await self.move_account("gateway-1")
 
     async def test_generated_ports_are_outside_the_ephemeral_range(self) -> None:
         port_range = pathlib.Path("/proc/sys/net/ipv4/ip_local_port_range")  # Of the private network.

@@ -30,6 +30,7 @@ class ReleasedDirectoryTest(IsolatedClusterTestCase):
         await self.create_cluster()
         shutil.unpack_archive(REPLICATED_ARCHIVE, self.directory)
         self.cluster_file = self.directory / "replicated_cluster/cluster.toml"
+        await run_init(self.cluster_file.parent)
         await self.start_nodes("admission-0", "gateway-0", "gateway-1", "gateway-2")
         for account in ("alice", "bob"):
             self.assertEqual(
@@ -70,6 +71,7 @@ class ReleasedDirectoryTest(IsolatedClusterTestCase):
         await self.create_cluster()
         shutil.unpack_archive(REPLICATED_ARCHIVE, self.directory)
         self.cluster_file = self.directory / "replicated_cluster/cluster.toml"
+        await run_init(self.cluster_file.parent)
         log_directory = self.cluster_file.parent / "logs/gateway-0"
         shutil.rmtree(log_directory)
         log_directory.with_name("gateway-2").rename(log_directory)

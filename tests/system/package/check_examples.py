@@ -63,6 +63,8 @@ class ExamplesTest(unittest.TestCase):
         cluster_file = f"{self.directory}/cluster.toml"
         with open(cluster_file, "w", encoding="utf-8") as file:
             file.write(f'[[nodes]]\nname = "gateway-1"\nrole = "gateway"\naddress = "{self.addresses[1]}"\n')
+        subprocess.run(["hst", "init", "--directory", self.directory], check=True, capture_output=True)
+        self.start_process("hst", "controller", "--cluster", cluster_file, "--name", "controller-0")
         node = self.start_process("hst", "node", "--cluster", cluster_file, "--name", "gateway-1")
         self.wait_until_ready(node)
         self.start_server(0)

@@ -104,8 +104,10 @@ test_debian_package() {
 
   install -D -t root/etc/hst root/usr/share/hst/cluster.toml
   hst init --directory root/etc/hst
-  sed "s|^ExecStart=|&$PWD/root/usr/bin/|" root/usr/lib/systemd/system/hst-node@.service >hst-node@.service
-  systemd-analyze verify --recursive-errors=no ./hst-node@gateway-0.service
+  for unit in hst-node@ hst-controller@; do
+    sed "s|^ExecStart=|&$PWD/root/usr/bin/|" "root/usr/lib/systemd/system/$unit.service" >"$unit.service"
+  done
+  systemd-analyze verify --recursive-errors=no ./hst-node@gateway-0.service ./hst-controller@controller-0.service
 }
 
 test_fetch_content() {

@@ -42,6 +42,7 @@ class ExternalCredentialsTest(SecuredClusterTestCase):
         for name, key_type, subject in zip(NODE_NAMES, key_types, subjects):
             node_options = f"-subj {subject} -addext subjectAltName=DNS:{name} {options},serverAuth"
             self.issue_certificate(f"nodes/{name}.pem", node_options, key_type)
+        self.issue_certificate("nodes/controller-0.pem", f"-subj /CN=controller-0 {options},serverAuth")
         self.start_cluster()
         alice = await self.log_on("alice")
         for gateway in NODE_NAMES[1:] * 2:

@@ -43,17 +43,13 @@ class RevocationTest(SecuredClusterTestCase):
         self.assertIn("add that name to [node] operators", await self.run_ctl("status", 2))
         shutil.copy(self.credentials / "carol.pem", operator_file)
         await self.run_ctl("revoke --certificate leaked.pem")
-        self.assertRegex(self.log_file.read_text(), "control request.*carol.*revocations")
+        self.assertRegex(self.log_file.read_text(), "controller-0 .*command.*carol.*revocations")
         shutil.copy(self.credentials / "leaked.pem", operator_file)
         self.assertIn("certificate is revoked", await self.run_ctl("drain gateway-0", 1))
-        directory_file = self.directory / "directory.toml"
-        self.assertNotIn("gateway-0", directory_file.read_text())
         self.wait_for_feed_warning("the client's certificate is revoked")
-        # With another copy of the files, only the nodes know of the revocation.
-        copy = self.directory / "copy"
-        shutil.copytree(self.credentials, copy / "credentials")
-        self.cluster_file = shutil.copy(self.cluster_file, copy / "cluster.toml")
         self.assertIn("the client's certificate is revoked", await self.run_ctl("status", 1))
+        shutil.copy(self.credentials / "carol.pem", operator_file)
+        self.assertRegex(await self.run_ctl("status"), "gateway-0 +serving")
 
     async def test_a_revoked_node_receives_no_handoff(self) -> None:
         self.start_cluster()
