@@ -4,7 +4,7 @@
 # HST_RELEASED_PROGRAM and HST_BUILD_DIRECTORY select existing builds of COMMIT and of this checkout.
 set -euo pipefail
 root=$(realpath "$(dirname "$0")/..")
-commits=(9cff477 e07677a 2aa85e4)
+commits=(9cff477 e07677a 2aa85e4 2217f52b)
 (($# == 0)) || commits=("$1")
 
 [[ -n ${HST_BUILD_DIRECTORY:-} ]] || "$root/scripts/build.sh"

@@ -163,7 +163,8 @@ def test_replaced_disk_gets_the_marks_and_overrides(cluster: Cluster) -> None:
     cluster.stop_controllers()
     cluster.erase_disk(CONTROLLER)
     cluster.start_controllers()  # The answers are then that node's view.
-    cluster.check_ctl("rebuild", "--lost", "admission-0,gateway-0,gateway-2")
+    rebuild = ["rebuild", "--lost", "admission-0,gateway-0,gateway-2"]
+    require_value(wait_until(lambda: cluster.run_hst("ctl", *rebuild).wait_for_exit() == 0), "no rebuild")
     assert cluster.query_json("--reply-timeout", "5s", "locate", "alice")["override"] == "gateway-1"
     assert "draining" in cluster.read_saved_view("gateway-1")["nodes/gateway-2"]
 

@@ -3,54 +3,25 @@
 import asyncio
 import collections
 import re
-import shutil
 import signal
 from asyncio.subprocess import PIPE
 
 from test_e07677a import UpgradeTest
 from upgrade_cluster import (
     CURRENT,
-    FIRST_HALF,
     NODE_NAMES,
     ORDER_INTERVAL,
     RELEASED,
-    SECOND_HALF,
     TIMEOUT,
     UpgradeTestCase,
     kill_process,
     wait_until,
 )
 
-__all__ = ["AccountUpgradeTest", "EmptyDiskUpgradeTest", "UpgradeTest"]
+__all__ = ["AccountUpgradeTest", "UpgradeTest"]
 
 ACCOUNTS_PER_GROUP = 8
 ORDER = b"order\n"
-
-
-class EmptyDiskUpgradeTest(UpgradeTestCase):
-    async def test_node_with_empty_disk_serves_among_released_nodes(self) -> None:
-        await self.start_nodes(RELEASED, *NODE_NAMES)
-        await self.wait_for_replication(RELEASED)
-        await self.stop_nodes(signal.SIGTERM, "gateway-1")
-        shutil.rmtree(self.directory / "logs" / "gateway-1")
-        await self.start_nodes(CURRENT, "gateway-1")
-        await self.wait_for_replication()
-
-    async def test_node_with_empty_disk_waits_until_an_upgraded_node_supplies_the_list(self) -> None:
-        await self.start_nodes(RELEASED, *NODE_NAMES)
-        await self.wait_for_replication(RELEASED)
-        await self.run_command("ctl --reply-timeout 20s revoke mallory", RELEASED)
-        (self.directory / "directory.toml").unlink()
-        (self.directory / "credentials" / "nodes" / "gateway-1.started").touch()  # Like an old authority.
-        await self.stop_nodes(signal.SIGTERM, "gateway-1")
-        shutil.rmtree(self.directory / "logs" / "gateway-1")
-        await self.start_nodes(CURRENT, "gateway-1")
-        await wait_until(lambda: "cannot supply the list" in (self.directory / "gateway-1.log").read_text())
-        await self.stop_nodes(signal.SIGTERM, "admission-1")
-        await self.start_nodes(CURRENT, "admission-1")
-        view_file = self.directory / "logs" / "gateway-1" / "directory-view.toml"
-        await wait_until(lambda: view_file.exists() and "mallory" in view_file.read_text())
-        await self.wait_for_replication()
 
 
 class AccountUpgradeTest(UpgradeTestCase):
@@ -66,7 +37,7 @@ class AccountUpgradeTest(UpgradeTestCase):
         self.is_trading = True
 
     async def run_session(self, program: str, account: str, max_order_count: int | None = None) -> None:
-        arguments = ["connect", "--cluster", str(self.cluster_file), "--account", account]
+        arguments = ["connect", "--cluster", str(self.cluster_files[program]), "--account", account]
         process = await asyncio.create_subprocess_exec(program, *arguments, stdin=PIPE, stdout=PIPE)
         self.addAsyncCleanup(kill_process, process)
         assert process.stdin and process.stdout
@@ -122,7 +93,7 @@ class AccountUpgradeTest(UpgradeTestCase):
         self.assertEqual(order_counts, self.order_counts)
         self.assertEqual(collections.Counter(account for account, _ in sessions), self.session_counts)
 
-    async def test_rolling_upgrade_keeps_accounts_session_events_and_cursors(self) -> None:
+    async def test_upgrade_keeps_accounts_session_events_and_cursors(self) -> None:
         await self.start_nodes(RELEASED, *NODE_NAMES)
         await self.wait_for_replication(RELEASED)
         await self.run_short_sessions(RELEASED, "idle")
@@ -130,16 +101,17 @@ class AccountUpgradeTest(UpgradeTestCase):
         await self.stop_nodes(signal.SIGINT, *NODE_NAMES)
         await self.start_nodes(RELEASED, *NODE_NAMES)
         await self.wait_for_replication(RELEASED)
+        lines = await self.read_new_lines(RELEASED)
+        await self.run_short_sessions(RELEASED, "returning")
+        await self.stop_nodes(signal.SIGINT, *NODE_NAMES)
+        await self.start_upgraded_cluster()
         for index in range(ACCOUNTS_PER_GROUP):
             session = self.run_session((RELEASED, CURRENT)[index % 2], f"connected-{index}")
             self.trading_tasks[f"connected-{index}"] = asyncio.create_task(session)
-        await self.wait_for_replies()
-        lines = await self.read_new_lines(RELEASED)
-        await self.restart_in_turn(CURRENT, *FIRST_HALF)
-        lines += await self.read_new_lines(RELEASED)
-        await self.wait_for_replies()
-        lines += await self.read_new_lines(CURRENT)
-        await self.restart_in_turn(CURRENT, *SECOND_HALF)
+        for command in ("drain gateway-[2-3]", "undrain gateway-[2-3]"):
+            await self.wait_for_replies()
+            await self.run_command(f"ctl --reply-timeout 20s {command}")
+            lines += await self.read_new_lines(CURRENT)
         self.is_trading = False
         await asyncio.gather(*self.trading_tasks.values())
 
@@ -150,8 +122,7 @@ class AccountUpgradeTest(UpgradeTestCase):
             await self.run_short_sessions(CURRENT, group)
         await self.wait_for_session_ends(lines)
         self.verify_sessions(lines)
-        for program in (CURRENT, RELEASED):
-            self.verify_sessions((await self.run_command("log --events", program)).decode().splitlines())
+        self.verify_sessions((await self.run_command("log --events")).decode().splitlines())
 
     async def wait_for_session_ends(self, lines: list[str]) -> None:
         """Extends `lines`. A client can exit before its gateway has committed the end."""

@@ -5,19 +5,18 @@ import json
 import os
 import pathlib
 import re
+import shutil
 import signal
 import tempfile
 import time
 import unittest
 from asyncio.subprocess import PIPE, Process
-from collections.abc import Callable, Sequence
+from collections.abc import Callable
 
 RELEASED = os.environ["HST_RELEASED_PROGRAM"]
 CURRENT = "hst"
 TIMEOUT = 60
-FIRST_HALF = ("admission-1", "gateway-2", "gateway-3")
-SECOND_HALF = ("admission-0", "gateway-0", "gateway-1")
-NODE_NAMES = FIRST_HALF + SECOND_HALF
+NODE_NAMES = ("admission-0", "admission-1", "gateway-0", "gateway-1", "gateway-2", "gateway-3")
 TRADER_COUNT = 24
 ORDER_INTERVAL = 0.01
 
@@ -32,6 +31,7 @@ class Trader:
         self.orders = b""
         self.is_trading = True
         self.resume_count = 0
+        self.trading_connection_count = 0
         self.last_reply_time = 0.0
         self.max_pause = 0.0
         self.task = asyncio.create_task(self.run_connections())
@@ -39,7 +39,9 @@ class Trader:
     async def run_connections(self) -> None:
         offset = 0
         while self.is_trading or offset < len(self.orders):
-            offset += await self.run_connection(offset)
+            size = await self.run_connection(offset)
+            self.trading_connection_count += size > 0
+            offset += size
 
     async def run_connection(self, offset: int) -> int:
         """Return the number of bytes that the connection has placed."""
@@ -99,10 +101,15 @@ class UpgradeTestCase(unittest.IsolatedAsyncioTestCase):
     async def asyncSetUp(self) -> None:
         asyncio.get_running_loop().set_debug(False)
         self.directory = pathlib.Path(self.enterContext(tempfile.TemporaryDirectory()))
-        self.cluster_file = self.directory / "cluster.toml"
+        # An earlier release rejects [[controllers]], so its programs keep their cluster file.
+        self.cluster_files = {
+            CURRENT: self.directory / "cluster.toml",
+            RELEASED: self.directory / "released.toml",
+        }
         self.nodes: dict[str, Process] = {}
         options = f"--admissions 2 --gateways 4 --application {self.application}".split()
         await self.run_program(RELEASED, "init", "--directory", str(self.directory), *options)
+        shutil.copy(self.cluster_files[CURRENT], self.cluster_files[RELEASED])
 
     async def run_program(self, *arguments: str) -> bytes:
         process = await asyncio.create_subprocess_exec(*arguments, stdout=PIPE, stderr=PIPE)
@@ -113,30 +120,32 @@ class UpgradeTestCase(unittest.IsolatedAsyncioTestCase):
 
     async def run_command(self, command_line: str, program: str = CURRENT) -> bytes:
         command, *arguments = command_line.split()
-        return await self.run_program(program, command, "--cluster", str(self.cluster_file), *arguments)
+        return await self.run_program(
+            program, command, "--cluster", str(self.cluster_files[program]), *arguments
+        )
+
+    async def start_server(self, program: str, command: str, name: str) -> None:
+        arguments = [command, "--cluster", str(self.cluster_files[program]), "--name", name]
+        with open(self.directory / f"{name}.log", "a") as log:
+            server = await asyncio.create_subprocess_exec(program, *arguments, stdout=PIPE, stderr=log)
+        self.nodes[name] = server
+        self.addAsyncCleanup(kill_process, server)
+        assert server.stdout
+        self.assertTrue(await asyncio.wait_for(server.stdout.readline(), TIMEOUT))
 
     async def start_nodes(self, program: str, *names: str) -> None:
-        for name in names:
-            arguments = ["node", "--cluster", str(self.cluster_file), "--name", name]
-            with open(self.directory / f"{name}.log", "a") as log:
-                node = await asyncio.create_subprocess_exec(program, *arguments, stdout=PIPE, stderr=log)
-            self.nodes[name] = node
-            self.addAsyncCleanup(kill_process, node)
-            assert node.stdout
-            self.assertTrue(await asyncio.wait_for(node.stdout.readline(), TIMEOUT))
+        await asyncio.gather(*(self.start_server(program, "node", name) for name in names))
 
     async def stop_nodes(self, signal_number: int, *names: str) -> None:
         for name in names:
             self.nodes[name].send_signal(signal_number)
         await wait_until(lambda: all(self.nodes[name].returncode is not None for name in names))
 
-    async def wait_for_log_groups(self, node_count: int) -> None:
-        async with asyncio.timeout(TIMEOUT):
-            while True:
-                status = json.loads(await self.run_command("ctl --json status"))
-                if sum(group["has_quorum"] for group in status["log_groups"]) == node_count:
-                    return
-                await asyncio.sleep(0.1)
+    async def start_upgraded_cluster(self) -> None:
+        await self.run_program(CURRENT, "init", "--directory", str(self.directory))
+        controller = self.start_server(CURRENT, "controller", "controller-0")
+        await asyncio.gather(controller, self.start_nodes(CURRENT, *NODE_NAMES))
+        await self.wait_for_replication()
 
     async def wait_for_replication(self, program: str = CURRENT) -> None:
         deadline = asyncio.get_running_loop().time() + TIMEOUT
@@ -148,21 +157,9 @@ class UpgradeTestCase(unittest.IsolatedAsyncioTestCase):
             self.assertLess(asyncio.get_running_loop().time(), deadline, status)
             await asyncio.sleep(0.2)
 
-    async def restart_in_turn(self, program: str, *names: str) -> None:
-        for name in names:
-            await self.stop_nodes(signal.SIGTERM, name)
-            self.assertEqual(self.nodes[name].returncode, 0, (self.directory / f"{name}.log").read_text())
-            await self.start_nodes(program, name)
-            await self.wait_for_replication()
-            await self.wait_for_replies()
-
-    async def start_traders(self, programs: Sequence[str] = (RELEASED,), options: Sequence[str] = ()) -> None:
-        commands = [
-            [program, "connect", "--cluster", str(self.cluster_file), *options] for program in programs
-        ]
-        self.traders = [
-            Trader(commands[index % len(commands)], f"trader-{index}") for index in range(TRADER_COUNT)
-        ]
+    async def start_traders(self, *options: str) -> None:
+        command = [RELEASED, "connect", "--cluster", str(self.cluster_files[RELEASED]), *options]
+        self.traders = [Trader(command, f"trader-{index}") for index in range(TRADER_COUNT)]
         await self.wait_for_replies()
 
     async def wait_for_replies(self) -> None:
@@ -183,9 +180,12 @@ class UpgradeTestCase(unittest.IsolatedAsyncioTestCase):
     def get_connection_counts(self) -> set[int]:
         return {len(trader.accounts) for trader in self.traders}
 
+    def count_connections_with_orders(self) -> set[int]:
+        """A logon while the nodes stop or start can fail."""
+        return {trader.trading_connection_count for trader in self.traders}
+
     async def check_released_clients(self) -> None:
-        await self.start_nodes(CURRENT, *FIRST_HALF, *SECOND_HALF)
-        await self.wait_for_log_groups(len(self.nodes))
+        await self.start_upgraded_cluster()
         await self.start_traders()
         for command in ("drain gateway-[1-3]", "undrain gateway-[1-3]"):
             await self.run_command(f"ctl {command}")
