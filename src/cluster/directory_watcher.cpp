@@ -117,8 +117,9 @@ controller::SavedView DirectoryWatcher::open_view() {
   try {
     saved = open_file();
   } catch (const Error& error) {
+    if (error.get_kind() == ErrorKind::kSystem) throw;
     log_warning("setting the saved directory aside", {{"path", path.string()}, {"error", error.what()}});
-    for (const char* suffix : {"-wal", "-shm", ""}) {
+    for (const char* suffix : {"-journal", ""}) {
       std::error_code absence;
       std::filesystem::rename(path.string() + suffix, path.string() + ".damaged" + suffix, absence);
     }

@@ -289,13 +289,42 @@ void Controller::create_cluster() {
                                {"drain_mark_count", entries.drain_marks.size()},
                                {"override_count", entries.overrides.size()},
                                {"revocation_count", entries.revocations.size()}});
-  term_keeper_.stage_changes({{std::string{kClusterKey}, {fmt::format("{:016x}", generate_id())}}});
+  for (const ConnectionHandle handle : term_->waiting_handles)
+    links_.at(handle).subscription.released_directory.clear();
+  if (term_->lost_nodes.empty()) stage_cluster_id();
   for (const Request& request :
        {Request{PublishNodes{config_.initial_nodes}}, Request{ChangeDirectory{entries}}}) {
     if (const auto refusal = stage_request(request))
       throw_invalid_input("cannot record the initial directory: {}", refusal->reason);
   }
   term_keeper_.commit_changes([this] { finish_batch({.has_revocations = true}); });
+}
+
+void Controller::stage_cluster_id() {
+  term_keeper_.stage_changes({{std::string{kClusterKey}, {fmt::format("{:016x}", generate_id())}}});
+}
+
+// An absent node may return with the only copy of the directory, so the cluster has no ID, which would reject
+// that node's view, until every member has registered.
+void Controller::continue_creation(Batch& batch) {
+  const View& view = term_->state.get_view();
+  const Witnesses witnesses = list_witnesses();
+  bool is_complete = true;
+  for (const ClusterNode& member : list_members()) {
+    if (!view.get_value(make_key(kProcessPrefix, member.name)).empty()) continue;
+    const auto witness = witnesses.find(member.name);
+    is_complete &= witness != witnesses.end();
+    if (witness == witnesses.end()) continue;
+    DirectoryChange change{.revocations =
+                               merge_imported_views({}, {&witness->second->released_directory}).revocations};
+    std::erase_if(change.revocations, [&](const auto& entry) {
+      return view.records.contains(make_key(kRevocationPrefix, entry.first));
+    });
+    batch.has_revocations |= !change.revocations.empty();
+    if (const auto refusal = stage_request(ChangeDirectory{change}))
+      log_error("cannot import a node's revocations", {{"node", member.name}, {"reason", refusal->reason}});
+  }
+  if (is_complete) stage_cluster_id();
 }
 
 // --- Batches ---
@@ -326,6 +355,7 @@ void Controller::start_batch() {
   }
 
   Batch batch;
+  if (term_->state.get_view().get_value(kClusterKey).empty()) continue_creation(batch);
   std::erase_if(term_->waiting_handles, [&](ConnectionHandle handle) {
     const Subscribe& subscription = links_.at(handle).subscription;
     if (!subscription.process.name.empty() && stage_request(subscription.process)) return false;

@@ -93,6 +93,9 @@ class Controller {
   bool detect_rollback();
   void merge_upload();
   void create_cluster();
+  void stage_cluster_id();
+  // For a cluster that was created without some nodes.
+  void continue_creation(Batch& batch);
   std::optional<Refusal> stage_request(const Request& request);
   void start_batch();
   void finish_batch(const Batch& batch);

@@ -14,10 +14,9 @@ constexpr std::uint64_t kMaxIncarnationCount = 64;
 constexpr Duration kSaveTimeout = std::chrono::seconds{1};
 constexpr Duration kRetryDelay = std::chrono::seconds{1};
 
-void require_success(const StoreResult& result) {
+void require_success(const StoreResult& result, ErrorKind error_kind) {
   if (result.status != StoreStatus::kOk)
-    throw Error(ErrorKind::kStorage,
-                result.error.empty() ? "another process has changed the view" : result.error);
+    throw Error(error_kind, result.error.empty() ? "another process has changed the view" : result.error);
 }
 
 }  // namespace
@@ -29,7 +28,7 @@ SavedView open_saved_view(MetadataDatabase& database, std::uint64_t incarnation)
   for (RecordQuery query{.max_record_count = 10 * kMaxPageRecordCount};;) {
     const StoreResult page = database.read_records(query);
     if (page.status == StoreStatus::kNotCreated) break;
-    require_success(page);
+    require_success(page, ErrorKind::kStorage);
     head = page.head;
     for (const auto& [key, text] : page.records) {
       Record record = decode_record(text);
@@ -49,7 +48,8 @@ SavedView open_saved_view(MetadataDatabase& database, std::uint64_t incarnation)
   const std::string key =
       make_key(kIncarnationPrefix, std::to_string(saved.head.term % kMaxIncarnationCount));
   require_success(
-      database.commit_changes({head, saved.head, {{key, encode_record({.origin = {incarnation}})}}}));
+      database.commit_changes({head, saved.head, {{key, encode_record({.origin = {incarnation}})}}}),
+      ErrorKind::kSystem);
   return saved;
 }
 

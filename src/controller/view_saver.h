@@ -16,7 +16,8 @@ struct SavedView {
   MetadataHead head;
 };
 
-// Reads the view, which may be empty, and syncs `incarnation`. It blocks, and throws Error.
+// Reads the view, which may be empty, and syncs `incarnation`. It blocks, and throws Error, whose kind is
+// kSystem if the view is intact but the write has failed.
 SavedView open_saved_view(MetadataDatabase& database, std::uint64_t incarnation);
 
 // Saves each update, and then lets the node act on it. A disk that fails or hangs must not keep a revocation

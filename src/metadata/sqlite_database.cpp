@@ -16,8 +16,10 @@ namespace hst {
 namespace {
 
 // A rollback journal keeps every commit in the database file itself, so a copy of that file is complete and a
-// damaged write-ahead log cannot drop commits silently.
-constexpr const char* kConnectionSettings = "PRAGMA journal_mode = TRUNCATE; PRAGMA synchronous = FULL";
+// damaged write-ahead log cannot drop commits silently. The journal keeps its blocks, so a small commit
+// succeeds on a full disk.
+constexpr const char* kConnectionSettings =
+    "PRAGMA journal_mode = PERSIST; PRAGMA journal_size_limit = 32768; PRAGMA synchronous = FULL";
 constexpr const char* kSchema =
     "CREATE TABLE head (term INTEGER NOT NULL, term_id INTEGER NOT NULL, version INTEGER NOT NULL);"
     "INSERT INTO head VALUES (0, 0, 0);"

@@ -74,10 +74,13 @@ class IsolatedClusterTestCase(unittest.IsolatedAsyncioTestCase):
         assert process.stdout is not None
         self.assertTrue(await asyncio.wait_for(process.stdout.readline(), TIMEOUT), self.read_log(name))
 
+    async def start_controller(self) -> None:
+        await self.start_process("controller-0", "hst", "controller", "--name", "controller-0")
+
     async def start_nodes(self, *names: str) -> None:
         """The first call also starts the controller."""
         if "controller-0" not in self.processes:
-            await self.start_process("controller-0", "hst", "controller", "--name", "controller-0")
+            await self.start_controller()
         for name in names or DEFAULT_HOSTS:
             await self.start_process(name, *self.node_command, "--name", name)
 

@@ -79,7 +79,7 @@ class NameTest(IsolatedClusterTestCase):
         await self.start_nodes()
         await kill_process(self.processes["controller-0"])
         write_hosts(DEFAULT_HOSTS | {"controller-0": "127.0.2.200"})
-        await self.start_process("controller-0", "hst", "controller", "--name", "controller-0")
+        await self.start_controller()
         await self.run_command("ctl", "--reply-timeout", "40s", "revoke", "alice")
 
     async def test_generated_cluster_file_keeps_host_names(self) -> None:

@@ -53,7 +53,7 @@ class ReleasedDirectoryTest(IsolatedClusterTestCase):
 
     async def check_refusal(self, name: str, log_directory: pathlib.Path) -> None:
         def read_files() -> dict[str, bytes]:
-            return {path.name: path.read_bytes() for path in log_directory.iterdir()}
+            return {path.name: path.read_bytes() for path in log_directory.iterdir() if path.stem != "view"}
 
         expected_files = read_files()
         errors = await self.run_command("node", "--name", name, expected_status=1)
@@ -63,8 +63,9 @@ class ReleasedDirectoryTest(IsolatedClusterTestCase):
     async def test_replicated_directory_of_another_cluster_is_refused(self) -> None:
         await self.create_cluster()
         shutil.unpack_archive(REPLICATED_ARCHIVE, self.directory)
-        (self.directory / "replicated_cluster/logs").rename(self.directory / "logs")
+        await self.start_controller()
         for name in self.hosts:
+            (self.directory / "replicated_cluster/logs" / name).rename(self.directory / "logs" / name)
             await self.check_refusal(name, self.directory / "logs" / name)
 
     async def test_replicated_directory_of_another_node_is_refused(self) -> None:

@@ -75,9 +75,7 @@ TEST_F(AdmissionTest, OnlyTheOperatorCanIssueControlRequests) {
       terminal.write_bytes(to_bytes(encode_control_request({1, DrainRequest{}}) + '\n'));
       const char* terminal_reason =
           node.role == NodeRole::kGateway ? "log on at an admission node" : "venue protocol";
-      const bool is_node = credentials->get_identity().role == PeerRole::kServer;
-      EXPECT_THAT(wait_for_close_reason(terminal),
-                  HasSubstr(is_node ? "may only list the revocations" : terminal_reason));
+      EXPECT_THAT(wait_for_close_reason(terminal), HasSubstr(terminal_reason));
       EXPECT_EQ(get_status(node.name).state, NodeState::kServing);
     }
   }

@@ -59,6 +59,8 @@ TEST_F(CommandsTest, PortInUseNamesTheAddressAndTheFix) {
 
 TEST_F(CommandsTest, UnusableLogDirectoryIsNamed) {
   create_cluster(1);
+  controller_process_.reset();
+  remove_all(get_path("logs"));
   directory_.write_file("logs", "");
   EXPECT_THAT(run_failing_command(gateway_arguments_, 1),
               AllOf(HasSubstr(get_path("logs").string()), HasSubstr("Not a directory")));

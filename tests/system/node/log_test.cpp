@@ -41,7 +41,8 @@ TEST_F(LogTest, SecondNodeIsRefusedAfterLockFileIsDeleted) {
   std::vector<ClusterNode> nodes = cluster_.nodes;
   nodes[0] = make_cluster_node(NodeRole::kGateway, 0, ports_.reserve_address());
   write_other_cluster_file("second.toml", nodes);
-  ASSERT_TRUE(remove(cluster_.get_node("gateway-0").log_directory / "lock"));
+  for (const char* name : {"lock", "view.lock"})
+    ASSERT_TRUE(remove(cluster_.get_node("gateway-0").log_directory / name));
   RunningProgram second({"node", "--cluster", get_path("second.toml"), "--name", "gateway-0"});
   run_loop_until([&] { return !second.read_output().empty() || second.get_process().poll_exit(); });
   EXPECT_THAT(second.read_errors(), HasSubstr("locked by a running node"));

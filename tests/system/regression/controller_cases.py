@@ -55,12 +55,11 @@ def test_paused_controller_undoes_no_later_command(cluster: Cluster) -> None:
 def test_directory_survives_a_change_to_three_controllers_and_the_loss_of_all(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2)
     cluster.check_ctl("revoke", "alice")
+    cluster.stop_nodes(cluster.names, signal.SIGINT)
     cluster.controller_names = CONTROLLERS
     cluster.write_files()
     cluster.start_controllers()
-    for name in cluster.names:
-        cluster.stop_nodes([name], signal.SIGTERM)
-        cluster.start_nodes([name])
+    cluster.start_nodes()
     cluster.check_ctl("revoke", "bob")
     cluster.stop_controllers()
     for name in CONTROLLERS:

@@ -4,7 +4,7 @@ import shutil
 import signal
 import time
 
-from .cluster import Cluster
+from .cluster import CONTROLLER, Cluster
 from .process import Process, require_value, wait_until
 from .registry import register_case, register_expected_failure
 
@@ -91,11 +91,17 @@ def test_current_cursor_continues_after_node_removal(cluster: Cluster) -> None:
 def test_unmarked_directory_of_another_cluster_is_refused(cluster: Cluster) -> None:
     start_cluster_with_session(cluster)
     cluster.stop_nodes(cluster.names)
-    # Releases up to e07677a wrote no such file.
-    for mark in cluster.get_log_directory("gateway-0").glob("owner-*"):
-        mark.unlink()
+    # Releases up to e07677a wrote no such files.
+    for pattern in ("owner-*", "view.*"):
+        for path in cluster.get_log_directory("gateway-0").glob(pattern):
+            path.unlink()
+    cluster.stop_controllers()
+    for name in (CONTROLLER, "admission-0", "gateway-1"):
+        cluster.erase_disk(name)
     shutil.rmtree(cluster.credentials_directory)
     cluster.write_files()
+    cluster.start_controllers()
+    cluster.start_node("admission-0")
     node = cluster.start_node("gateway-0")
     wait_until(lambda: node.has_exited() or cluster.is_ready("gateway-0"))
     assert node.has_exited(), node.errors

@@ -20,5 +20,5 @@ def test_cluster_on_one_machine_serves_with_an_unresolved_host_name(cluster: Clu
     names = cluster.names[:-1]
     for name in names:
         node = cluster.start_node(name)
-        require_value(wait_until(lambda: "node started" in node.errors), f"no start: {node.errors}")
+        require_value(wait_until(lambda: node.output), f"no start: {node.errors}")
     assert wait_until(lambda: all(map(cluster.is_ready, names)), 15, 0.3), "the other nodes are not ready"

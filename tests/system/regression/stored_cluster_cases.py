@@ -85,6 +85,8 @@ def check_stored_directory(cluster: Cluster) -> None:
 @register_case
 def test_upgrade_keeps_stored_accounts_session_events_and_cursor(cluster: Cluster) -> None:
     unpack_fixture(cluster, "2aa85e4_crashed.tar.gz")
+    node = cluster.run_hst("node", "--name", "gateway-0")
+    assert node.wait_for_exit() == 2 and "hst init --directory" in node.errors, node.errors
     start_upgraded_cluster(cluster)
     check_stored_feed(cluster, "--events", has_open_session=True)
     assert cluster.check_hst("connect", "--token-file", "alice.token", data=b"order\n") == b"21\n"
@@ -181,14 +183,18 @@ def test_upgrade_collects_the_directory_from_separate_machines(cluster: Cluster)
 @register_case
 def test_upgrade_waits_for_an_absent_node_until_it_is_declared_lost(cluster: Cluster) -> None:
     unpack_fixture(cluster, "2217f52b_stopped.tar.xz")
-    error = cluster.run_hst("node", "--name", "gateway-0")
-    assert error.wait_for_exit() == 2 and "hst init --directory" in error.errors, error.errors
     cluster.check_command("hst", "init", "--directory", cluster.directory)
+    view = cluster.get_log_directory("gateway-3") / "directory-view.toml"
+    view.write_text(
+        view.read_text().replace("account:mallory", "account:eve")
+    )  # Only this node knows of eve.
     nodes = [cluster.start_node(name) for name in cluster.names[:-1]]
     assert wait_until(lambda: all("start gateway-3, or" in node.errors for node in nodes)), nodes[0].errors
     cluster.check_ctl("rebuild", "--lost", "gateway-3")
     check_stored_accounts(cluster)
     assert "revoked" in cluster.run_hst("connect", "--account", "mallory").errors
+    cluster.start_node("gateway-3")
+    assert wait_until(lambda: "revoked" in cluster.run_hst("connect", "--account", "eve").errors)
 
 
 @register_case
