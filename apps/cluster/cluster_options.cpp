@@ -120,6 +120,11 @@ ClusterConfig add_controllers(ClusterConfig cluster, const std::vector<ClusterNo
     for (const AddressKind kind : {AddressKind::kControl, AddressKind::kListen})
       controller.set_named_address(kind,
                                    {fmt::format("{}:{}", remove_port(neighbor.format_address(kind)), port)});
+    // The default may be read-only, as under systemd.
+    const std::filesystem::path parent_directory = neighbor.log_directory.parent_path();
+    if (neighbor.log_directory.filename() == neighbor.name && parent_directory.is_absolute() &&
+        !parent_directory.native().starts_with(cluster.path.parent_path().native() + '/'))
+      controller.log_directory = parent_directory / controller.name;
     cluster = add_cluster_controller(cluster.path, controller);
   }
   return cluster;
