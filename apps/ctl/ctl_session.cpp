@@ -353,7 +353,7 @@ int CtlSession::recover_logs() {
   for (const TimePoint deadline = read_clock() + options_.policy.timeout; read_clock() < deadline;) {
     const OperationResult statuses = query_nodes(members, StatusRequest{});
     if (statuses.failures.empty() && std::ranges::none_of(statuses.replies, has_unsealed_log)) {
-      print_count(format_, "sealed_log_count", logs.size());
+      print_count(format_, "sealed_log_count", logs.size() - logs.count(owner.log));
       return finish_command();
     }
     for (const TimePoint time = read_clock() + kControlProgressInterval; read_clock() < time;)

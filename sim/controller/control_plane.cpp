@@ -88,7 +88,8 @@ bool ControlPlane::have_nodes_converged() {
     for (const auto& [key, record] : view.records) {
       const std::string_view reader = controller::get_sole_reader(key);
       if (!reader.empty() && reader != members_[node].name) continue;
-      if (!saved.contains(key) || controller::decode_record(saved.at(key)) != record) return false;
+      if (!saved.contains(key) || !controller::decode_record(saved.at(key)).is_same_write(record))
+        return false;
     }
   }
   return true;

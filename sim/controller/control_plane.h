@@ -39,6 +39,8 @@ class ControlPlane {
   // Assign a copy for an old disk, or {} for an empty one.
   MemoryDatabase& get_store() { return store_; }
   MemoryDatabase& get_disk(std::size_t node) { return disks_.at(node); }
+  // For the controllers that start from now on.
+  void set_store_delay(Duration delay) { config_.store_delay = delay; }
   // The nodes of the controllers' cluster file.
   const std::vector<ClusterNode>& get_members() const { return members_; }
   // Null while the node is down, or waits for its fresh read.
@@ -59,7 +61,7 @@ class ControlPlane {
   std::unique_ptr<Program> start_program(Process& process, EndpointConfig endpoint);
 
   Simulation& simulation_;
-  const Config config_;
+  Config config_;
   MemoryDatabase store_;
   std::vector<MemoryDatabase> disks_;
   std::vector<ClusterNode> members_;

@@ -159,9 +159,11 @@ RecordMap ClusterState::recover_records(const View& view) const {
     if (view_.includes_version(record.origin)) continue;
     validate_record(key, record);
     const auto own = view_.records.find(key);
-    if (own == view_.records.end() || view.includes_version(own->second.origin) ||
-        (key.starts_with(kRevocationPrefix) && !record.value.empty())) {
+    if (own == view_.records.end() || view.includes_version(own->second.origin)) {
       changes[key] = record;
+    } else if (key.starts_with(kRevocationPrefix) && !record.value.empty()) {
+      // It gets a new origin, so that a later view of the lost branch cannot lift this state's revocation.
+      changes[key] = own->second.value.empty() ? record : Record{record.value};
     }
   }
   return changes;

@@ -203,18 +203,20 @@ std::vector<ClusterNode> Controller::list_members() const {
   return members.empty() ? config_.initial_nodes : members;
 }
 
-// An old store may lack a node that the cluster file has.
+// An old store may lack a node altogether. The cluster file or the cluster's ID then vouches for it.
 Witnesses Controller::list_witnesses() const {
   const ClusterState& state = term_->state;
   Witnesses witnesses;
   for (const ConnectionHandle handle : term_->waiting_handles) {
     const ClientLink& link = links_.at(handle);
     const std::string& name = link.get_node_name();
-    if (state.get_nodes().contains(name)
+    const std::string& cluster_id = link.subscription.cluster_id;
+    const bool is_trusted =
+        state.get_nodes().contains(name)
             ? state.find_member(name) != nullptr
-            : std::ranges::count(config_.initial_nodes, name, &ClusterNode::name) > 0) {
-      witnesses[name] = &link.subscription;
-    }
+            : (!cluster_id.empty() && cluster_id == state.get_view().get_value(kClusterKey)) ||
+                  std::ranges::count(config_.initial_nodes, name, &ClusterNode::name) > 0;
+    if (is_trusted && !name.empty()) witnesses[name] = &link.subscription;
   }
   return witnesses;
 }

@@ -12,13 +12,6 @@ namespace {
 constexpr Duration kMinRetryDelay = std::chrono::milliseconds{20};
 constexpr Duration kMaxRetryDelay = std::chrono::milliseconds{500};
 
-// Reduces `records`, which replace those of `view`, to the differences.
-void subtract_view(RecordMap& records, const View& view) {
-  for (const auto& [key, record] : view.records) {
-    if (const auto entry = records.try_emplace(key).first; entry->second == record) records.erase(entry);
-  }
-}
-
 }  // namespace
 
 ControllerClient::ControllerClient(ControllerClientConfig config, Endpoint& endpoint,
@@ -132,11 +125,17 @@ void ControllerClient::handle_message(Link& link, Message message) {
 }
 
 void ControllerClient::handle_page(RecordPage page) {
-  for (auto& [key, record] : page.records)
-    subscription_.received_records.insert_or_assign(key, std::move(record));
+  // After a rebuild nearly all records are known, and the last page must not take time for them.
+  for (auto& [key, record] : page.records) {
+    const auto known = view_.records.find(key);
+    if (known != view_.records.end() && known->second.is_same_write(record)) {
+      subscription_.received_records.erase(key);
+    } else {
+      subscription_.received_records.insert_or_assign(key, std::move(record));
+    }
+  }
   if (!page.is_last) return subscription_.link->channel->send_message(RequestPage{request_.id});
   page.records = std::exchange(subscription_.received_records, {});
-  if (page.replaces_view) subtract_view(page.records, view_);
   for (const auto& [key, record] : page.records) view_.records.insert_or_assign(key, record);
   view_.version = page.version;
   request_.released_directory.clear();

@@ -72,8 +72,7 @@ void from_json(const nlohmann::json& value, Request& request) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Subscribe, id, version, cluster_id, prefixes, process,
                                                 released_directory)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RequestPage, subscription_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecordPage, subscription_id, records, is_last, version,
-                                                replaces_view)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecordPage, subscription_id, records, is_last, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ConfirmVersion, version, is_saved, affected_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Command, id, request, confirmation_timeout, needs_every_node,
                                                 awaited_nodes)

@@ -41,9 +41,7 @@ struct RecordPage {
   std::uint64_t subscription_id = 0;
   RecordMap records;
   bool is_last = true;
-  // The last page has these.
-  Version version;
-  bool replaces_view = false;
+  Version version;  // Only that of the last page counts.
 };
 
 // From a node.

@@ -26,10 +26,9 @@ Publisher::~Publisher() {
 void Publisher::add_subscriber(ClientLink& link) {
   const ConnectionHandle handle = link.channel.get_handle();
   const Version& version = link.subscription.version;
+  // After a rebuild it gets every record, deleted ones included, and the store has every key of its view.
   const bool takes_delta = state_.get_view().descends_from(version);
-  subscribers_[handle] = {.link = &link,
-                          .next_position = {takes_delta ? version.number + 1 : 0, {}},
-                          .replaces_view = !takes_delta};
+  subscribers_[handle] = {.link = &link, .next_position = {takes_delta ? version.number + 1 : 0, {}}};
   due_handles_.insert(handle);
   if (link.get_node_name().empty()) return;
   node_handles_[link.get_node_name()].push_back(handle);
@@ -86,7 +85,6 @@ void Publisher::send_page(Subscriber& subscriber) const {
   page.is_last = entry == order.end();
   if (page.is_last) {
     subscriber.next_position = {view.version.number + 1, {}};
-    page.replaces_view = std::exchange(subscriber.replaces_view, false);
   } else {
     subscriber.next_position = *entry;
   }
@@ -97,7 +95,8 @@ void Publisher::send_page(Subscriber& subscriber) const {
 
 const Publisher::Subscriber* Publisher::find_node(const std::string& name) const {
   const auto entry = node_handles_.find(name);
-  return entry == node_handles_.end() || entry->second.empty() ? nullptr : &subscribers_.at(entry->second.back());
+  return entry == node_handles_.end() || entry->second.empty() ? nullptr
+                                                               : &subscribers_.at(entry->second.back());
 }
 
 bool Publisher::has_confirmed(const std::string& name, const PendingCommand& command) const {

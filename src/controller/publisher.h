@@ -45,8 +45,7 @@ class Publisher {
   struct Subscriber {
     ClientLink* link = nullptr;
     std::pair<std::uint64_t, std::string> next_position;  // In ClusterState::CommitOrder.
-    bool replaces_view = false;
-    bool owes_last_page = true;  // Even an empty one.
+    bool owes_last_page = true;                           // Even an empty one.
     bool awaits_page_request = false;
     ConfirmVersion confirmation;
   };

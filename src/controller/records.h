@@ -36,6 +36,7 @@ struct Record {
   Version origin;                   // The commit that chose `value`. A rebuild keeps it.
   std::uint64_t commit_number = 0;  // The commit that last wrote the record, which may be a rebuild.
 
+  bool is_same_write(const Record& other) const { return origin == other.origin && value == other.value; }
   bool operator==(const Record&) const = default;
 };
 using RecordMap = std::map<std::string, Record, std::less<>>;

@@ -15,6 +15,9 @@ constexpr std::size_t kStorePageRecordCount = 10'000;
 constexpr Duration kRenewalInterval = 400ms;
 constexpr Duration kPollInterval = 200ms;
 constexpr Duration kTakeoverTimeout = 1600ms;  // Each further controller waits one kPollInterval longer.
+constexpr int kMaxTakeoverFactor = 64;
+// A term that is still renewed after this time has shown that kTakeoverTimeout suffices.
+constexpr Duration kStableTermDuration = 10 * kTakeoverTimeout;
 
 Version get_version(const MetadataHead& head) { return {head.term_id, head.version}; }
 
@@ -40,9 +43,16 @@ void TermKeeper::poll_head() {
   store_.read_head([this](const StoreResult& result) {
     if (result.status == StoreStatus::kNotCreated) return begin_term(std::nullopt);
     if (result.status != StoreStatus::kOk) return end_term(describe_failure(result));
-    if (std::exchange(head_, result.head) != result.head) head_time_ = timers_.get_time();
-    const Duration timeout = kTakeoverTimeout + static_cast<int>(config_.controller_index) * kPollInterval;
-    if (config_.controller_count == 1 || timers_.get_time() - head_time_ >= timeout) return begin_term(head_);
+    const TimePoint now = timers_.get_time();
+    if (result.head.term_id != head_.term_id) term_time_ = now;
+    if (std::exchange(head_, result.head) != result.head) {
+      if (now - head_time_ < kTakeoverTimeout && now - term_time_ > takeover_factor_ * kStableTermDuration)
+        takeover_factor_ = 1;
+      head_time_ = now;
+    }
+    const Duration timeout =
+        takeover_factor_ * kTakeoverTimeout + static_cast<int>(config_.controller_index) * kPollInterval;
+    if (config_.controller_count == 1 || now - head_time_ >= timeout) return begin_term(head_);
     poll_timer_.set_timeout(kPollInterval);
   });
 }
@@ -75,6 +85,8 @@ StoreCallback TermKeeper::require_own_head(std::function<void(const StoreResult&
   return [this, callback = std::move(callback)](const StoreResult& result) {
     is_busy_ = false;
     if (result.status == StoreStatus::kOk && result.head == head_) return callback(result);
+    // Without this, controllers whose load or commit takes too long would depose each other forever.
+    if (result.head.term > head_.term) takeover_factor_ = std::min(2 * takeover_factor_, kMaxTakeoverFactor);
     end_term(describe_failure(result));
   };
 }

@@ -61,6 +61,9 @@ class TermKeeper {
   MetadataChanges staged_changes_;
   bool is_busy_ = false;
   bool is_store_initialized_ = false;
+  // Doubles when another controller deposes this one, which may have been too slow to renew its term.
+  int takeover_factor_ = 1;
+  TimePoint term_time_ = head_time_;  // When the term of `head_` changed.
   std::string last_failure_;
   server::Timer poll_timer_{timers_, [this] { poll_head(); }};
   server::Timer renewal_timer_{timers_, [] {}};  // Only wakes the caller of renew_term_if_due().

@@ -150,6 +150,19 @@ TEST(ClusterStateTest, RebuildAfterAnUndetectedRollbackKeepsBothBranchesAndEvery
   EXPECT_THAT(directory.overrides, ElementsAre(Key("alice"), Key("bob"), testing::Pair("carol", "b")));
 }
 
+TEST(ClusterStateTest, LostUnrevokeDoesNotLiftARevocationOfTheOtherBranch) {
+  Replica lost;
+  Replica restored{lost.state.get_view()};
+  lost.commit_request(make_revocation("alice", true));
+  const View earlier_view = lost.state.get_view();
+  lost.commit_request(make_revocation("alice", false));
+  restored.begin_term(2);
+  restored.commit_request(make_revocation("alice", true));
+  for (const View& view : {earlier_view, lost.state.get_view()})
+    restored.commit_changes(restored.state.recover_records(view));
+  EXPECT_THAT(restored.get_directory().revocations, ElementsAre("account:alice"));
+}
+
 TEST(ControllerProtocolTest, PublishedNodeKeepsItsSharedFields) {
   ClusterNode node{.name = "a",
                    .role = NodeRole::kAdmission,

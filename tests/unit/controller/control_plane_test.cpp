@@ -149,6 +149,15 @@ TEST_F(ControlPlaneTest, StandbyTakesOverWithinThreeSecondsAndTheDeposedControll
   EXPECT_TRUE(plane_->have_nodes_converged());
 }
 
+TEST_F(ControlPlaneTest, ControllersDoNotKeepDeposingEachOtherOnASlowStore) {
+  start_cluster({.controller_count = 3});
+  add_overrides(100'000);
+  stop_servers();
+  plane_->set_store_delay(200ms);  // The load of 11 pages then outlasts the first takeover timeout.
+  for (Host* host : simulation_.get_servers()) host->start_process();
+  EXPECT_TRUE(simulation_.run_until([&] { return is_serving(0); }, 60s));
+}
+
 TEST_F(ControlPlaneTest, NodeWithAFailedDiskAppliesARevocationButDoesNotConfirmIt) {
   start_cluster();
   SimulatedStore& disk = get_node(1).get_program<ClientProgram>().get_disk();
@@ -175,6 +184,12 @@ TEST_F(ControlPlaneTest, CostOfAChangeOrARestartDoesNotDependOnTheDirectory) {
     EXPECT_EQ(count_records() - initial_count, 2);  // The record of the ended term.
     EXPECT_EQ(get_node(1).get_program<ClientProgram>().get_applied_record_count(), 2);
   }
+  const std::size_t initial_count = count_records();
+  get_controller().kill_process();
+  plane_->get_store() = {};
+  get_controller().start_process();
+  EXPECT_THAT(plane_->run_command(make_revocation("eve"), 20s).unconfirmed_nodes, IsEmpty());
+  EXPECT_LT(count_records() - initial_count, 10);
 }
 
 }  // namespace
