@@ -15,7 +15,7 @@ set(layer_of_include/hst/feed_client.h src/feed)
 set(layer_of_include/hst/feed_service.h src/feed)
 set(layer_of_include/hst/hst.h src/c_api)
 
-set(server_library_layers src/support src/server src/cluster src/xdp src/runtime)
+set(server_library_layers src/support src/server src/metadata src/migration src/controller src/cluster src/xdp src/runtime)
 set(io_headers include/hst/credential_files.h include/hst/event_loop.h src/support/files.h)
 
 # Both paths are relative to SOURCE_DIRECTORY.
@@ -30,11 +30,11 @@ function(check_include source header)
   endif()
   # The benchmark peers use the library's own cipher, so that it cannot decide a comparison.
   if(source MATCHES "^(apps|loadtest|bench)/" AND header MATCHES "^src/" AND NOT header_layer STREQUAL src/support
-     AND NOT header STREQUAL src/runtime/node_command.h
+     AND NOT header MATCHES "^src/runtime/(node|controller)_command.h$"
      AND NOT "${source_layer} ${header_layer}" STREQUAL "bench/transports src/crypto")
     message(SEND_ERROR " ${source} includes ${header}, but may use only the public API and src/support")
-  elseif(source_layer STREQUAL src/server AND header IN_LIST io_headers)
-    message(SEND_ERROR " ${source} includes ${header}, but src/server is sans-I/O")
+  elseif(source_layer MATCHES "^src/(server|controller)$" AND header IN_LIST io_headers)
+    message(SEND_ERROR " ${source} includes ${header}, but ${source_layer} is sans-I/O")
   elseif(NOT header_layer STREQUAL "include/hst" AND NOT header_layer IN_LIST dependencies_of_${source_layer})
     message(SEND_ERROR " ${source} includes ${header}, but ${source_layer} does not link ${header_layer}")
   endif()

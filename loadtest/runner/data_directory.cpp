@@ -4,8 +4,8 @@
 #include <sys/file.h>
 #include <unistd.h>
 
-#include "cluster/controller_store.h"
 #include "hst/cluster_credentials.h"
+#include "hst/controller_store.h"
 #include "support/errors.h"
 #include "support/logging.h"
 

@@ -1,6 +1,6 @@
 #pragma once
 
-#include "hst/cluster_file.h"
+#include "hst/controller_store.h"
 #include "metadata/etcd_supervisor.h"
 #include "metadata/metadata_database.h"
 #include "migration/imported_entries.h"
@@ -16,8 +16,5 @@ std::unique_ptr<EtcdSupervisor> start_etcd_member(const ClusterConfig& cluster,
                                                   const ClusterNode& controller);
 // Like import_directory_store(). It also throws if etcd lists a node that the cluster file lacks.
 ImportedStore read_released_store(const ClusterConfig& cluster);
-// For a cluster that has never run, so that its first start need not wait for every node. It has no effect
-// with etcd, which need not be running yet, or if the store exists. Throws Error.
-void create_controller_store(const ClusterConfig& cluster);
 
 }  // namespace hst

@@ -145,10 +145,10 @@ events = [{ at = "1s", action = "drain", nodes = "gateway-1" },
   EXPECT_EQ(get_snapshot_time(scenario, 3, 1), 15s);
   const PastEvents early = replay_past_events(scenario, 5s);
   EXPECT_THAT(early.killed_nodes, ElementsAre(1));
-  EXPECT_THAT(early.directory_change.drain_marks, ElementsAre(Pair("gateway-1", true)));
+  EXPECT_THAT(early.drain_marks, ElementsAre(Pair(2, true)));
   const PastEvents late = replay_past_events(scenario, 31s);
   EXPECT_THAT(late.killed_nodes, ElementsAre());
-  EXPECT_THAT(late.directory_change.drain_marks, ElementsAre(Pair("gateway-1", false)));
+  EXPECT_THAT(late.drain_marks, ElementsAre(Pair(2, false)));
 }
 
 TEST(ScenarioFilesTest, EveryShippedScenarioIsValid) {
