@@ -5,10 +5,37 @@
 namespace hst {
 namespace {
 
-std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options) {
-  const auto bind_method = [&](int (CtlSession::*method)()) {
-    return [options, method] { return (CtlSession{*options}.*method)(); };
+std::function<int()> bind_method(const std::shared_ptr<CtlOptions>& options, int (CtlSession::*method)()) {
+  return [options, method] { return (CtlSession{*options}.*method)(); };
+}
+
+// The commands for added, removed and lost nodes.
+std::vector<Command> make_membership_commands(const std::shared_ptr<CtlOptions>& options) {
+  return {
+      {.name = "recover",
+       .summary = "Seal the logs of a failed node whose log group has lost its quorum",
+       .details = "Use it only if the unreachable members are lost for good and no reachable one runs on an "
+                  "old disk.\n"
+                  "Otherwise a final offset can be too low, and an order can be placed twice.",
+       .options = {{"NODE", &options->node, "The logs' owner", Presence::kRequired},
+                   {"--timeout", &options->policy.timeout, "How long to wait for the seals"}},
+       .run = bind_method(options, &CtlSession::recover_logs)},
+      {.name = "publish",
+       .summary = "Make the cluster file's nodes the members of the cluster",
+       .details = "A node that the file omits is removed. It must be drained, or be named in --lost.",
+       .options = {{"--lost", &options->node_ranges, "Nodes to remove although they are not drained"}},
+       .run = bind_method(options, &CtlSession::publish_members)},
+      {.name = "rebuild",
+       .summary = "Let a controller that waits for absent nodes do without them",
+       .details =
+           "A controller that starts compares its store with the nodes' copies. Changes that only the\n"
+           "lost nodes have are missing until one of them returns.",
+       .options = {{"--lost", &options->node_ranges, "Nodes that will not answer", Presence::kRequired}},
+       .run = bind_method(options, &CtlSession::rebuild_store)},
   };
+}
+
+std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options) {
   const CommandOption nodes{"NODE", &options->node_ranges, "Node names or ranges such as 'gateway-[0-29]'",
                             Presence::kRequired};
   const CommandOption account{"ACCOUNT", &options->account, "Account name", Presence::kRequired};
@@ -21,14 +48,14 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
   const std::vector<CommandOption> revocation{
       {"ACCOUNT", &options->account, "Account name"},
       {"--certificate", &options->certificate_path, "A node's, operator's or terminal's PEM certificate"}};
-  return {
+  std::vector<Command> commands{
       {.name = "status",
        .summary = "Show each node's state, connections, load and log group",
-       .run = bind_method(&CtlSession::show_status)},
+       .run = bind_method(options, &CtlSession::show_status)},
       {.name = "locate",
        .summary = "Show an account's placement, connections and recent handoffs",
        .options = {account},
-       .run = bind_method(&CtlSession::locate_account)},
+       .run = bind_method(options, &CtlSession::locate_account)},
       {.name = "drain",
        .summary = "Move every connection off nodes, so that they can exit",
        .details =
@@ -43,16 +70,16 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
                    {"--timeout", &options->drain_timeout,
                     "How long to retry after the last move is due (default: 30s, and until no timed-out "
                     "session can resume)"}},
-       .run = bind_method(&CtlSession::drain_nodes)},
+       .run = bind_method(options, &CtlSession::drain_nodes)},
       {.name = "undrain",
        .summary = "Return nodes to service and move their accounts back",
        .options = {nodes, rate, duration, timeout},
-       .run = bind_method(&CtlSession::undrain_nodes)},
+       .run = bind_method(options, &CtlSession::undrain_nodes)},
       {.name = "move",
        .summary = "Move an account to a gateway",
        .details = "Sets an override, so that later logons and rebalances also use that gateway.",
        .options = {account, {"NODE", &options->node, "Target gateway", Presence::kRequired}, timeout},
-       .run = bind_method(&CtlSession::move_account)},
+       .run = bind_method(options, &CtlSession::move_account)},
       {.name = "rebalance",
        .summary = "Move every connection to its account's placement",
        .options = {{"--by-load", &options->is_by_load,
@@ -63,52 +90,34 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
                    rate,
                    duration,
                    timeout},
-       .run = bind_method(&CtlSession::rebalance_connections)},
+       .run = bind_method(options, &CtlSession::rebalance_connections)},
       {.name = "clear-override",
        .summary = "Return accounts to placement by hash",
        .details = "Existing connections follow after convergence_delay.",
        .options = {{"ACCOUNT", &options->account, "Account name"},
                    {"--all", &options->should_clear_all, "Clear every override"}},
-       .run = bind_method(&CtlSession::clear_overrides)},
+       .run = bind_method(options, &CtlSession::clear_overrides)},
       {.name = "disconnect",
        .summary = "End an account's connections",
        .options = {account},
-       .run = bind_method(&CtlSession::disconnect_account)},
+       .run = bind_method(options, &CtlSession::disconnect_account)},
       {.name = "revoke",
        .summary = "End and reject the connections of an account or a certificate",
        .options = revocation,
-       .run = bind_method(&CtlSession::add_revocation)},
+       .run = bind_method(options, &CtlSession::add_revocation)},
       {.name = "unrevoke",
        .summary = "Admit a revoked account or certificate again",
        .options = revocation,
-       .run = bind_method(&CtlSession::remove_revocation)},
+       .run = bind_method(options, &CtlSession::remove_revocation)},
       {.name = "call",
        .summary = "Send a request to the application of your own node program",
        .options = {{"NODE", &options->node, "Node name or range", Presence::kRequired},
                    {"REQUEST", &options->request_text, "Text for Application::handle_command()",
                     Presence::kRequired}},
-       .run = bind_method(&CtlSession::call_application)},
-      {.name = "recover",
-       .summary = "Seal the logs of a failed node whose log group has lost its quorum",
-       .details = "Use it only if the unreachable members are lost for good and no reachable one runs on an "
-                  "old disk.\n"
-                  "Otherwise a final offset can be too low, and an order can be placed twice.",
-       .options = {{"NODE", &options->node, "The logs' owner", Presence::kRequired},
-                   {"--timeout", &options->policy.timeout, "How long to wait for the seals"}},
-       .run = bind_method(&CtlSession::recover_logs)},
-      {.name = "publish",
-       .summary = "Make the cluster file's nodes the members of the cluster",
-       .details = "A node that the file omits is removed. It must be drained, or be named in --lost.",
-       .options = {{"--lost", &options->node_ranges, "Nodes to remove although they are not drained"}},
-       .run = bind_method(&CtlSession::publish_members)},
-      {.name = "rebuild",
-       .summary = "Let a controller that waits for absent nodes do without them",
-       .details =
-           "A controller that starts compares its store with the nodes' copies. Changes that only the\n"
-           "lost nodes have are missing until one of them returns.",
-       .options = {{"--lost", &options->node_ranges, "Nodes that will not answer", Presence::kRequired}},
-       .run = bind_method(&CtlSession::rebuild_store)},
+       .run = bind_method(options, &CtlSession::call_application)},
   };
+  std::ranges::move(make_membership_commands(options), std::back_inserter(commands));
+  return commands;
 }
 
 }  // namespace

@@ -184,8 +184,9 @@ void NodeEvents::apply_drain(std::size_t event_index, const scenario::Drain& dra
         restart_drained_node(event_index, node, *drain.restart_after);
     }
   };
+  // A host that lags must not mark a node again that its own host has restarted.
   nodes_.get_controller().drain_nodes(
-      scenario_.get_node_names(drain.nodes),
+      scenario_.get_node_names(drain.restart_after ? select_local_nodes(drain.nodes) : drain.nodes),
       {.targets = scenario_.get_node_names(drain.targets), .duration = drain.duration},
       track_operation(event_index, finish_drain), /*keeps_logs=*/!context_.data.is_replicated());
 }

@@ -19,7 +19,7 @@ void validate_record(std::string_view key, const Record& record) {
 
 }  // namespace
 
-ClusterState::ClusterState(View view) : view_{.version = view.version} {
+ClusterState::ClusterState(const View& view) : view_{.version = view.version} {
   for (const auto& [key, record] : view.records) store_record(key, record);
 }
 

@@ -19,7 +19,7 @@ class ClusterState {
   using NodeMap = std::map<std::string, NodeRecord, std::less<>>;
 
   // Throws Error if a record is malformed.
-  explicit ClusterState(View view = {});
+  explicit ClusterState(const View& view = {});
   ClusterState(const ClusterState&) = delete;
   ClusterState& operator=(const ClusterState&) = delete;
 

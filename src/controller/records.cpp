@@ -5,6 +5,7 @@
 #include <algorithm>
 #include <array>
 #include <charconv>
+#include <utility>
 
 #include "support/errors.h"
 
@@ -167,7 +168,8 @@ DirectoryChange DirectoryDecoder::decode_changes(const RecordMap& changes) {
   for (const auto& [name, record] : nodes_) {
     if (record.state != MemberState::kRemoved) members.push_back(&record);
   }
-  std::ranges::stable_sort(members, {}, &NodeRecord::index);
+  std::ranges::sort(members, {},
+                    [](const NodeRecord* member) { return std::tie(member->index, member->node.name); });
   change.members.emplace();
   for (const NodeRecord* member : members) change.members->push_back(member->node);
   return change;

@@ -75,7 +75,7 @@ void TermKeeper::load_state(const StoreResult& result) {
     if (key != kInitializedKey) view.records.emplace_hint(view.records.end(), key, decode_record(text));
   }
   is_store_initialized_ = result.records.contains(kInitializedKey);
-  state_ = std::make_unique<ClusterState>(std::move(view));
+  state_ = std::make_unique<ClusterState>(view);
   last_failure_.clear();
   log_info("term started", {{"term", head_.term}, {"record_count", result.records.size()}});
   config_.term_callback();

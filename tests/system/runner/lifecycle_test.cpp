@@ -109,7 +109,8 @@ TEST_F(LifecycleTest, SignalsLeaveNoProcess) {
     const std::vector<std::string> arguments = make_arguments(kLongScenario);
     RunningProgram runner(arguments);
     ASSERT_TRUE(wait_for_progress(runner, "pause gateway-0")) << runner.read_errors();
-    EXPECT_EQ(find_processes().size(), 6);  // The runner, three nodes, a proxy and the terminals.
+    EXPECT_EQ(find_processes().size(),
+              7);  // The runner, the controller, three nodes, a proxy and the terminals.
     EXPECT_THAT(run_program(arguments).errors, HasSubstr("another run is using"));
     runner.get_process().send_signal(signal);
     EXPECT_EQ(runner.wait_for_result().exit_status, signal == SIGKILL ? 128 + SIGKILL : 1);
@@ -163,8 +164,8 @@ orders.in_doubt = 0
   std::array<std::optional<RunningProgram>, 4> hosts;
   for (std::size_t index = 0; index < hosts.size(); ++index)
     hosts[index].emplace(make_host_arguments(index, start_time));
-  ASSERT_TRUE(wait_for_progress(*hosts[0], "gateway-0 restarted")) << hosts[0]->read_errors();
-  ASSERT_TRUE(wait_for_progress(*hosts[1], "gateway-1 restarted")) << hosts[1]->read_errors();
+  ASSERT_TRUE(wait_for_progress(*hosts[0], "gateway-1 restarted")) << hosts[0]->read_errors();
+  ASSERT_TRUE(wait_for_progress(*hosts[1], "gateway-0 restarted")) << hosts[1]->read_errors();
 
   hosts[1].reset();
   ASSERT_TRUE(wait_until([&] { return find_processes("data/1").empty(); }));
@@ -185,6 +186,38 @@ orders.in_doubt = 0
   // The first process of host 1 took the samples before the start time.
   const auto host = report::read_machine_result(get_path("results/1/machine-1.result")).host;
   EXPECT_LT(host.samples.at(0).end_unix_ms, start_time * 1000);
+}
+
+TEST_F(LifecycleTest, HostOfTheControllerResumesWithItsDrainMarks) {
+  prepare_hosts(R"(duration = "10s"
+gateway_count = 4
+terminals = [{ name = "a", count = 40, order_rate = 400, link = { rtt = "2ms" } }]
+events = [{ at = "0s", action = "drain", nodes = "gateway-[1-2]" }]
+[expect]
+connections.established = { min = 40 }
+orders.in_doubt = 0
+)");
+  const std::time_t start_time = std::time(nullptr) + 5;
+  std::array<std::optional<RunningProgram>, 4> hosts;
+  for (std::size_t index = 0; index < hosts.size(); ++index)
+    hosts[index].emplace(make_host_arguments(index, start_time));
+  ASSERT_TRUE(wait_for_progress(*hosts[0], "]: moved")) << hosts[0]->read_errors();
+  ASSERT_TRUE(wait_for_progress(*hosts[1], "]: moved")) << hosts[1]->read_errors();
+  hosts[0].reset();
+  ASSERT_TRUE(wait_until([&] { return find_processes("data/0").empty(); }));
+  hosts[0].emplace(make_host_arguments(0, start_time));
+  const std::string cluster_file = get_path("data/1/cluster.toml");
+  EXPECT_TRUE(wait_until([&] {
+    const std::string status = run_program({"ctl", "--cluster", cluster_file, "status"}).output;
+    return testing::Value(status, testing::AllOf(testing::ContainsRegex("gateway-1 +drain"),
+                                                 testing::ContainsRegex("gateway-3 +serving")));
+  }));
+  for (std::optional<RunningProgram>& host : hosts) {
+    const ProgramResult result = host->wait_for_result();
+    EXPECT_EQ(result.exit_status, 0) << result.errors;
+  }
+  const ProgramResult report = run_program({"report", get_path("results")});
+  EXPECT_EQ(report.exit_status, 0) << report.errors << report.output;
 }
 
 }  // namespace

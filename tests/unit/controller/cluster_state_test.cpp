@@ -19,7 +19,7 @@ std::vector<ClusterNode> make_gateways(const std::vector<std::string>& names) {
 
 // A state with the gateways a, b and c.
 struct Replica {
-  explicit Replica(View view = {.version = {1, 0}}) : state(std::move(view)) {
+  explicit Replica(const View& view = {.version = {1, 0}}) : state(view) {
     if (state.get_nodes().empty()) commit_request(PublishNodes{make_gateways({"a", "b", "c"})});
   }
 
