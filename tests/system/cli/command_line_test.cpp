@@ -31,9 +31,7 @@ TEST(CommandLineTest, InvalidInputGivesStatusTwoAndTheCause) {
       {{"up", "--directory", directory, "--gateways", "7"}, "--gateways differs from the existing"},
       {{"ctl", "status", cluster + ".absent"}, "No such file"},
       {{"ctl", cluster}, "rebalance"},
-      {{"ctl", cluster, "drain", "gateway-[2-3]"}, R"(unknown node "gateway-3")"},
       {{"ctl", cluster, "drain", "gateway-0", "--rate", "-1"}, "rate must be"},
-      {{"ctl", cluster, "move", "alice", "admission-0"}, "does not have the role gateway"},
   };
   for (const auto& [arguments, expected_message] : test_cases) {
     const ProgramResult result = run_program(arguments);

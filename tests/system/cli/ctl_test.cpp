@@ -51,6 +51,13 @@ class CtlTest : public testing::Test {
   std::string sent_bytes;
 };
 
+TEST_F(CtlTest, NodeThatTheDirectoryLacksIsInvalidInput) {
+  EXPECT_THAT(cluster.run_command({"ctl", "drain", "gateway-[2-3]"}),
+              testing::FieldsAre(2, "", testing::HasSubstr(R"(unknown node "gateway-3")")));
+  EXPECT_THAT(cluster.run_command({"ctl", "move", "alice", "admission-0"}),
+              testing::FieldsAre(2, "", testing::HasSubstr("does not have the role gateway")));
+}
+
 TEST_F(CtlTest, MoveDrainAndUndrainKeepTheStream) {
   EXPECT_EQ(run_ctl({"move", "alice", "gateway-0"})["moved_count"], 0);
   EXPECT_EQ(run_ctl({"move", "alice", "gateway-1"})["moved_count"], 1);

@@ -1,5 +1,6 @@
 """The first release that keeps three copies of each log."""
 
+import re
 import shutil
 import signal
 
@@ -7,24 +8,25 @@ from upgrade_cluster import CURRENT, NODE_NAMES, RELEASED, UpgradeTestCase
 
 
 class UpgradeTest(UpgradeTestCase):
-    async def read_new_orders(self, program: str) -> list[bytes]:
-        output = await self.run_command(f"log --raw --cursor-file {self.directory / 'cursor'}", program)
-        return output.splitlines()
+    async def read_new_records(self, program: str) -> list[tuple[str, str]]:
+        """Return the account and the hexadecimal payload of each record, which can end within an order."""
+        output = await self.run_command(f"log --hex --cursor-file {self.directory / 'cursor'}", program)
+        return re.findall(r'account="(.*?)".* data=(\w*)', output.decode())
 
     async def check_upgrade(self, signal_number: int) -> None:
         await self.start_nodes(RELEASED, *NODE_NAMES)
         await self.wait_for_replication(RELEASED)
         await self.start_traders()
-        orders = await self.read_new_orders(RELEASED)
+        records = await self.read_new_records(RELEASED)
         await self.stop_nodes(signal_number, *NODE_NAMES)
         await self.start_upgraded_cluster()
         await self.wait_for_replies()
         await self.verify_orders()
         self.assertEqual(self.count_connections_with_orders(), {2})
-        orders += await self.read_new_orders(CURRENT)
-        self.assertCountEqual(
-            orders, [order for trader in self.traders for order in trader.orders.splitlines()]
-        )
+        records += await self.read_new_records(CURRENT)
+        for trader in self.traders:
+            payloads = [data for account in trader.accounts for name, data in records if name == account]
+            self.assertEqual(bytes.fromhex("".join(payloads)), trader.orders, trader.name)
 
     async def test_released_clients_move_and_learn_their_final_offsets(self) -> None:
         await self.check_released_clients()
