@@ -98,6 +98,11 @@ std::uint16_t choose_controller_port(const ClusterConfig& cluster, PortReservati
 
 std::string remove_port(const std::string& address) { return address.substr(0, address.rfind(':')); }
 
+bool is_below_cluster_file(const ClusterConfig& cluster, const ClusterNode& server) {
+  return server.log_directory.is_relative() ||
+         !server.log_directory.lexically_relative(cluster.path.parent_path()).native().starts_with("..");
+}
+
 // The first node of each host, for up to `max_count` hosts.
 std::vector<ClusterNode> select_nodes_on_distinct_hosts(const std::vector<ClusterNode>& nodes,
                                                         std::size_t max_count) {
@@ -121,10 +126,8 @@ ClusterConfig add_controllers(ClusterConfig cluster, const std::vector<ClusterNo
       controller.set_named_address(kind,
                                    {fmt::format("{}:{}", remove_port(neighbor.format_address(kind)), port)});
     // The default may be read-only, as under systemd.
-    const std::filesystem::path parent_directory = neighbor.log_directory.parent_path();
-    if (neighbor.log_directory.filename() == neighbor.name && parent_directory.is_absolute() &&
-        !parent_directory.native().starts_with(cluster.path.parent_path().native() + '/'))
-      controller.log_directory = parent_directory / controller.name;
+    if (neighbor.log_directory.filename() == neighbor.name && !is_below_cluster_file(cluster, neighbor))
+      controller.log_directory = neighbor.log_directory.parent_path() / controller.name;
     cluster = add_cluster_controller(cluster.path, controller);
   }
   return cluster;
@@ -176,7 +179,9 @@ ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_nod
 void initialize_cluster(const ClusterConfig& cluster, Duration certificate_validity) {
   const bool is_new_cluster = !has_credentials(cluster);
   create_missing_credentials(cluster, certificate_validity);
-  if (is_new_cluster) create_controller_store(cluster);
+  // Another directory may be on another machine, or be one that only the service manager can create.
+  if (is_new_cluster && is_below_cluster_file(cluster, cluster.controllers.front()))
+    create_controller_store(cluster);
 }
 
 ClusterNode make_node_with_metrics(NodeRole role, std::size_t index, const SocketAddress& address) {

@@ -28,7 +28,8 @@ struct ClusterOptions {
   ClusterConfig load_or_create_cluster(const NodeFactory& make_node, PortReservation& ports) const;
 };
 
-// Creates the missing credentials and, for a cluster that had none, the controller's store.
+// Creates the missing credentials and, for a cluster that had none, the controller's store, if that is below
+// the cluster file.
 void initialize_cluster(const ClusterConfig& cluster, Duration certificate_validity);
 
 // A node whose metrics are on loopback, at the TCP port with the number of its UDP port.

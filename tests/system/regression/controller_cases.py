@@ -72,8 +72,12 @@ def test_directory_survives_a_change_to_three_controllers_and_the_loss_of_all(cl
 def test_added_controller_stores_its_data_beside_the_first_node(cluster: Cluster) -> None:
     cluster.controller_names = []
     cluster.names = ["gateway-0"]
-    cluster.file.write_text(cluster.format_cluster_file() + 'log_directory = "/var/lib/hst/gateway-0"\n')
-    cluster.credentials_directory.joinpath("nodes").mkdir(parents=True)  # Only a new cluster gets a store.
-    cluster.check_command("hst", "init", "--directory", cluster.directory)
-    (table,) = tomllib.loads(cluster.file.read_text())["controllers"]
-    assert table["data_directory"] == "/var/lib/hst/controller-0"
+    directory = cluster.directory / "etc"
+    directory.mkdir()
+    state_directory = cluster.directory / "var"
+    text = cluster.format_cluster_file() + f'log_directory = "{state_directory}/gateway-0"\n'
+    (directory / "cluster.toml").write_text(text)
+    cluster.check_command("hst", "init", "--directory", directory)
+    (table,) = tomllib.loads((directory / "cluster.toml").read_text())["controllers"]
+    assert table["data_directory"] == f"{state_directory}/controller-0"
+    assert not state_directory.exists(), "hst init has written outside its directory"
