@@ -83,7 +83,7 @@ void add_log_group(Output& output, const char* list_name, const std::string& own
   output.add_row(list_name, std::move(row), line);
 }
 
-// Nodes of earlier releases report no failure domains.
+// A node without a replicated log reports no failure domains.
 void add_failure_domains(Output& output, const std::vector<ReplicationStatus>& statuses) {
   std::optional<std::size_t> min_count;
   for (const ReplicationStatus& status : statuses) {

@@ -71,10 +71,9 @@ class AccountStore {
   virtual void claim_account(const std::string& account, AccountClaim claim) = 0;
   // AccountAcquired may still follow.
   virtual void cancel_claim(const std::string& account) = 0;
-  // Tells `owner`, which has refused the claim, that this node's sessions cannot move there. Returns false if
-  // the owner's release does not know that request. `is_urgent` means that this node is stopping, and needs
-  // the account only for the last handlers of ended sessions.
-  virtual bool request_release(const std::string& account, const std::string& owner, bool is_urgent) = 0;
+  // Tells `owner`, which has refused the claim, that this node's sessions cannot move there. `is_urgent`
+  // means that this node is stopping, and needs the account only for the last handlers of ended sessions.
+  virtual void request_release(const std::string& account, const std::string& owner, bool is_urgent) = 0;
 
   // The position of the batch with the latest record, or empty if that ownership has been lost.
   virtual std::optional<std::uint64_t> find_end_position(Epoch account_epoch) const = 0;

@@ -16,7 +16,6 @@ namespace hst {
 // Client: the handshake, or the resume, is complete.
 struct Connected {
   PeerIdentity peer;
-  std::uint32_t store_version = 0;  // Of the server's release, as in PeerNetwork::get_store_version().
 };
 
 // Server: a client has completed its handshake. The first event of its handle.

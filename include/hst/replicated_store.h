@@ -131,7 +131,6 @@ using PeerLinkId = StrongInteger<struct PeerLinkIdTag>;
 // when either restarts. No call here calls the store.
 class PeerNetwork {
  public:
-  static constexpr std::uint32_t kStoreVersion = 3;
   static constexpr std::size_t kMaxMessageSize = std::size_t{1} << 20;
   static constexpr std::size_t kMaxBacklogSize = std::size_t{32} << 20;
 
@@ -146,9 +145,8 @@ class PeerNetwork {
   // For how long the other server has been silent on `link`, given a request that has been unanswered for
   // `request_age`. Zero while its other packets, or its recent delays, explain the wait.
   virtual Duration get_silence(PeerLinkId /*link*/, Duration request_age) const { return request_age; }
-  // The newest version of the store's messages and entries that the other server understands. It is known
-  // once a message has arrived on `link`. Zero if that server has announced that it has no ReplicatedStore.
-  virtual std::uint32_t get_store_version(PeerLinkId /*link*/) const { return kStoreVersion; }
+  // Whether the other server has announced that it has no ReplicatedStore.
+  virtual bool is_unreplicated(PeerLinkId /*link*/) const { return false; }
 
  protected:
   ~PeerNetwork() = default;

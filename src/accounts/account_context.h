@@ -22,10 +22,7 @@ struct AccountContext {
       local_messages.push_back(encode_tagged(message));
       return schedule.request_update();
     }
-    Peer& peer = peers.get_peer(node_name);
-    // Version 1 closes a link that carries an unknown message.
-    if (peer.get_store_version() == 1) return peers.monitor_peer(peer);
-    peers.send_message(peer, AccountMessage{encode_tagged(message)});
+    peers.send_message(peers.get_peer(node_name), AccountMessage{encode_tagged(message)});
   }
 
   RowReference make_reference(Incarnation log, Epoch epoch, std::uint64_t position) const {

@@ -107,7 +107,6 @@ struct BootstrapReply {
 // From a refused claimant whose sessions cannot move to the owner.
 struct ReleaseRequest {
   static constexpr std::uint8_t kType = 11;
-  static constexpr std::uint32_t kMinStoreVersion = 3;
   std::string account;
   bool is_urgent = false;  // As in AccountStore::request_release().
   HST_WIRE_FIELDS(account, is_urgent)

@@ -40,10 +40,8 @@ bool AccountService::probe_node(const std::string& node_name) {
   return !peers.is_silent(peer) && peer.get_health().state == LogNodeState::kServing;
 }
 
-bool AccountService::request_release(const std::string& account, const std::string& owner, bool is_urgent) {
-  if (context_.peers.get_peer(owner).get_store_version() < ReleaseRequest::kMinStoreVersion) return false;
+void AccountService::request_release(const std::string& account, const std::string& owner, bool is_urgent) {
   context_.send_message(owner, ReleaseRequest{account, is_urgent});
-  return true;
 }
 
 void AccountService::offer_account(const std::string& account, const std::string& target) {

@@ -28,7 +28,7 @@ class AccountService final : public AccountStore {
     claimant_.start_search(account, std::move(claim));
   }
   void cancel_claim(const std::string& account) override { claimant_.stop_search(account); }
-  bool request_release(const std::string& account, const std::string& owner, bool is_urgent) override;
+  void request_release(const std::string& account, const std::string& owner, bool is_urgent) override;
   std::optional<std::uint64_t> find_end_position(Epoch account_epoch) const override {
     return owner_.find_end_position(account_epoch);
   }

@@ -213,9 +213,7 @@ Channel& ClientConnection::get_channel(Epoch epoch) {
   return *channel_;
 }
 
-Connected ClientConnection::get_handshake_result() const {
-  return {handshake_->get_peer(), handshake_->get_server_parameters().capabilities.get_store_version()};
-}
+Connected ClientConnection::get_handshake_result() const { return {handshake_->get_peer()}; }
 
 void ClientConnection::handle_welcome(const WelcomeFrame& welcome) {
   if (!handshake_) return;

@@ -120,15 +120,13 @@ void OwnershipRecorder::record_session_end(CloseCause cause, ReasonCode reason_c
   handoff_target_.reset();
 }
 
-void OwnershipRecorder::record_handoff_target(Epoch epoch, const AcceptMessage& accept,
-                                              bool target_records_sessions) {
+void OwnershipRecorder::record_handoff_target(Epoch epoch, const AcceptMessage& accept) {
   if (!has_open_session()) return;
-  Successor target{
-      epoch,
-      accept.target_ticket.incarnation,
-      accept.target_ticket.store_position | (target_records_sessions ? 0 : Successor::kRemovesRowBit),
-      accept.target_group.version,
-      {}};
+  Successor target{epoch,
+                   accept.target_ticket.incarnation,
+                   accept.target_ticket.store_position,
+                   accept.target_group.version,
+                   {}};
   for (const LogMember& member : accept.target_group.members) target.member_names.push_back(member.name);
   handoff_target_ = std::make_unique<Bytes>();
   append_values(*handoff_target_, target);

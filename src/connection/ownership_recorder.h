@@ -32,7 +32,7 @@ class OwnershipRecorder {
   // As in Endpoint::record_session_end(). The ownership continues, to deliver its output.
   void record_session_end(CloseCause cause, ReasonCode reason_code);
   // The target can become the owner from now on.
-  void record_handoff_target(Epoch epoch, const AcceptMessage& accept, bool target_records_sessions);
+  void record_handoff_target(Epoch epoch, const AcceptMessage& accept);
   // The client has closed during a handoff, which ends the session unless the target is activated.
   void record_client_close();
   void record_handoff_abort();

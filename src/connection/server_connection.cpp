@@ -560,9 +560,8 @@ void ServerConnection::handle_forwarded_chunk(const ChunkMessage& chunk) {
 
 void ServerConnection::handle_target_message(const PeerMessage::Body& body) {
   const auto* accept = std::get_if<AcceptMessage>(&body);
-  if (const SourceHandoff* source = find_machine<Leaving>();
-      accept != nullptr && ownership_recorder_ && source != nullptr)
-    ownership_recorder_->record_handoff_target(last_epoch_, *accept, source->does_target_record_sessions());
+  if (accept != nullptr && ownership_recorder_ && find_machine<Leaving>() != nullptr)
+    ownership_recorder_->record_handoff_target(last_epoch_, *accept);
   apply_input<Leaving>([&](SourceHandoff& source) { source.handle_target_message(body); });
 }
 

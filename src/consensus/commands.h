@@ -82,7 +82,6 @@ struct CloseCommand {
 // The last entry of a generation of a sealed log. The next one begins with the snapshot and the SealCommand.
 struct MoveCommand {
   static constexpr std::uint8_t kType = 6;
-  static constexpr std::uint32_t kMinStoreVersion = 2;
   std::vector<Member> next_members;
   HST_WIRE_FIELDS(next_members)
 };

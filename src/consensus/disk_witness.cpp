@@ -41,8 +41,7 @@ void DiskWitness::send_evidence(Peer& peer, const Generation& generation) {
 }
 
 void DiskWitness::send_report(Peer& peer, const DiskReport& report) {
-  if (peers_.is_connected(peer) && peer.get_store_version() >= DiskReport::kMinStoreVersion)
-    peers_.send_message(peer, report);
+  if (peers_.is_connected(peer)) peers_.send_message(peer, report);
 }
 
 void DiskWitness::save_positions(const std::set<Incarnation>& originals, TimePoint now) {

@@ -47,7 +47,7 @@ struct RepairMessage {
   HST_WIRE_FIELDS(data)
 };
 
-// For the AccountService. It needs version 2.
+// For the AccountService.
 struct AccountMessage {
   static constexpr std::uint8_t kType = 32;
   ByteView data;
@@ -70,7 +70,7 @@ struct SuccessorReply {
   HST_WIRE_FIELDS(query, is_replaceable)
 };
 
-// A SuccessorQuery that leaves an activated successor running. It needs store version 2.
+// A SuccessorQuery that leaves an activated successor running.
 struct SessionQuery {
   static constexpr std::uint8_t kType = 40;
   SuccessorQuery query;
@@ -80,7 +80,6 @@ struct SessionQuery {
 // Asks for the groups of all logs that the receiver holds.
 struct LocationQuery {
   static constexpr std::uint8_t kType = 41;
-  static constexpr std::uint32_t kMinStoreVersion = 3;
   HST_WIRE_FIELDS()
 };
 
@@ -241,10 +240,9 @@ struct SealReply {
   HST_WIRE_FIELDS(log, progress)
 };
 
-// From a node whose drain copies its logs, to peers from store version 3 on.
+// From a node whose drain copies its logs.
 struct DrainReport {
   static constexpr std::uint8_t kType = 43;
-  static constexpr std::uint32_t kMinStoreVersion = 3;
   bool is_finished = false;
   HST_WIRE_FIELDS(is_finished)
 };
@@ -257,7 +255,6 @@ struct DiskReport {
     HST_WIRE_FIELDS(process, position)
   };
   static constexpr std::uint8_t kType = 50;
-  static constexpr std::uint32_t kMinStoreVersion = 3;
   std::vector<Position> positions;
   HST_WIRE_FIELDS(positions)
 };
@@ -265,7 +262,6 @@ struct DiskReport {
 // It follows the first Heartbeat of a reconnection. The counts differ during a rolling change.
 struct ReplicaCountReport {
   static constexpr std::uint8_t kType = 51;
-  static constexpr std::uint32_t kMinStoreVersion = 3;
   std::uint64_t replica_count = 0;
   HST_WIRE_FIELDS(replica_count)
 };

@@ -11,7 +11,6 @@ PeerTable::PeerTable(const ReplicatedLogConfig& config, Incarnation incarnation,
       listener_(listener),
       local_peer_(get_peer(config.node_name)) {
   local_peer_.incarnation_ = incarnation;
-  local_peer_.store_version_ = PeerNetwork::kStoreVersion;
   local_peer_.replica_count_ = config.replica_count;
 }
 
@@ -31,8 +30,7 @@ void PeerTable::set_local_health(NodeHealth health) {
 
 void PeerTable::handle_message(PeerLinkId link_id, const std::string& peer_name, ByteView input) {
   Link& link = get_link(link_id, peer_name);
-  // Earlier releases report overload with an empty message.
-  if (link.is_closed || input.empty()) return;
+  if (link.is_closed) return;
   std::optional<Message> message = decode_message(input);
   const auto* heartbeat = message ? std::get_if<Heartbeat>(&*message) : nullptr;
   if (heartbeat && link.incarnation == Incarnation{}) link.incarnation = heartbeat->incarnation;
@@ -78,12 +76,10 @@ bool PeerTable::accept_sender(Link& link) {
   if (!peer.is_connected_) {
     peer.link_ = &link.messages;
     peer.is_connected_ = true;
-    peer.store_version_ = network_->get_store_version(link.messages.get_id());
     peer.is_ping_unanswered_ = false;
     // The peer closes a link that starts with another message.
     if (!link.is_opened_locally) send_heartbeat(link.messages, /*is_ping=*/false);
-    if (peer.store_version_ >= ReplicaCountReport::kMinStoreVersion)
-      send_on_link(link.messages, ReplicaCountReport{local_peer_.replica_count_});
+    send_on_link(link.messages, ReplicaCountReport{local_peer_.replica_count_});
     listener_.handle_reconnection(peer);
   }
   return true;

@@ -23,8 +23,6 @@ class Peer {
   const std::string& get_name() const { return name_; }
   // Of the process that sends and receives the node's messages. Zero until one has been heard.
   Incarnation get_incarnation() const { return incarnation_; }
-  // As in PeerNetwork, for that process. Zero until one has been heard.
-  std::uint32_t get_store_version() const { return store_version_; }
   // Zero if that process has not reported it.
   std::size_t get_replica_count() const { return replica_count_; }
   const NodeHealth& get_health() const { return health_; }
@@ -38,7 +36,6 @@ class Peer {
   std::optional<SocketAddress> address_;  // Empty if the node is not in the cluster.
   Incarnation incarnation_;
   Incarnation previous_incarnation_;
-  std::uint32_t store_version_ = 0;
   std::size_t replica_count_ = 0;
   NodeHealth health_;
   MessageLink* link_ = nullptr;                  // For sending.
@@ -127,7 +124,7 @@ class PeerTable {
   }
   // Whether the node's running process keeps one copy of its log, and so joins no group.
   bool is_unreplicated(const Peer& peer) const {
-    return peer.link_ && network_->get_store_version(peer.link_->get_id()) == 0;
+    return peer.link_ && network_->is_unreplicated(peer.link_->get_id());
   }
   // Whether the node has another process than `process`.
   bool is_replaced(const Peer& peer, Incarnation process) const {

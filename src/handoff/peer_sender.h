@@ -30,8 +30,6 @@ class PeerSender {
   virtual Duration get_rtt() const = 0;
   // Whether the target has accepted offers ahead of this attempt's since the last call.
   virtual bool poll_offer_progress() = 0;
-  // Whether the other server writes SessionRecords. It is known once that server has answered.
-  virtual bool has_session_records() const = 0;
   // Ends the attempt, which receives nothing afterwards. send_message() still works on the control link.
   virtual void end_attempt() = 0;
 };

@@ -29,7 +29,6 @@ class SourceHandoff {
   bool cancel() { return apply_trigger(Trigger::kCancel, "the application cancelled the handoff"); }
   bool waive_client_confirmation() { return is_client_confirmation_waived_ = get_state() == kReleased; }
   // Requires is_frozen(). The target applies an EndRequestMessage if the handoff commits.
-  bool does_target_record_sessions() const { return peer_->has_session_records(); }
   void send_to_target(const PeerMessage::Body& body) { peer_->send_message(LinkKind::kControl, body); }
   // No other call may follow.
   std::unique_ptr<PeerSender> take_target() {

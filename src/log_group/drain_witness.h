@@ -18,8 +18,7 @@ class DrainReporter {
   }
 
   void handle_reconnection(PeerTable& peers, Peer& peer) const {
-    if (is_finished_.has_value() && peer.get_store_version() >= DrainReport::kMinStoreVersion)
-      peers.send_message(peer, DrainReport{*is_finished_});
+    if (is_finished_.has_value()) peers.send_message(peer, DrainReport{*is_finished_});
   }
 
  private:
@@ -41,12 +40,6 @@ class DrainWitness {
   }
 
   void observe_peers(PeerTable& peers) {
-    // An older node sends no report.
-    for (const auto& [name, is_confirmed] : confirmations_) {
-      const Peer& peer = peers.get_peer(name);
-      if (peers.is_connected(peer) && peer.get_store_version() < DrainReport::kMinStoreVersion)
-        finished_names_.insert(name);
-    }
     for (auto& [name, is_confirmed] : confirmations_) {
       const Peer& peer = peers.get_peer(name);
       if (peers.is_responsive(peer)) is_confirmed = peer.get_health().state != LogNodeState::kServing;

@@ -68,8 +68,7 @@ std::optional<std::uint64_t> HeldLog::find_lost_seal_end_index() const {
 bool HeldLog::is_movable() const {
   // New members would have intact copies, and thus hide a loss.
   if (consensus_->may_lack_entries() || !get_group().has_usable_quorum()) return false;
-  if (table_.is_sealed())
-    return table_.has_rows() && !has_expired_elsewhere_ && can_move_sealed_log(context_, get_group());
+  if (table_.is_sealed()) return table_.has_rows() && !has_expired_elsewhere_;
   return context_.peers.is_silent(get_group().get_member(kOwnerSlot));
 }
 

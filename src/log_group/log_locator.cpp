@@ -62,7 +62,7 @@ void LogLocator::send_query(Peer& peer) {
   if (!context_.peers.is_connected(peer)) {
     connecting_peers_.insert(&peer);
     context_.peers.monitor_peer(peer);
-  } else if (peer.get_store_version() >= LocationQuery::kMinStoreVersion) {
+  } else {
     context_.peers.send_message(peer, LocationQuery{});
   }
 }

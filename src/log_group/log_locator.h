@@ -35,7 +35,7 @@ class LogLocator {
   GroupContext& context_;
   const LogRegistry& registry_;
   std::map<Incarnation, Location> locations_;
-  std::set<const Peer*> connecting_peers_;  // Each gets its query once its store version is known.
+  std::set<const Peer*> connecting_peers_;  // Each gets its query once it is connected.
   std::size_t next_node_index_ = 0;
   TimePoint next_query_time_ = TimePoint::min();
   TimePoint search_end_time_ = TimePoint::min();

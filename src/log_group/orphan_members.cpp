@@ -74,17 +74,6 @@ bool is_leaving(const GroupContext& context, const Peer& peer) {
   return node == nullptr || node->is_draining || peer.get_health().state != LogNodeState::kServing;
 }
 
-bool can_move_sealed_log(const GroupContext& context, const Group& group) {
-  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
-    const Peer& peer = group.get_member(slot);
-    if (group.get_generation().members[slot].is_voter && context.peers.is_usable(peer) &&
-        peer.get_store_version() < MoveCommand::kMinStoreVersion) {
-      return false;
-    }
-  }
-  return true;
-}
-
 std::optional<std::vector<Member>> select_orphan_members(GroupContext& context, const Group& group) {
   const std::vector<Member>& members = group.get_generation().members;
   for (std::size_t slot = 0; slot < members.size(); ++slot) {

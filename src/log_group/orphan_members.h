@@ -10,9 +10,6 @@ namespace hst::replication {
 // Whether `peer` drains or stops.
 bool is_leaving(const GroupContext& context, const Peer& peer);
 
-// False while a usable voter has store version 1, which would ignore a MoveCommand and continue.
-bool can_move_sealed_log(const GroupContext& context, const Group& group);
-
 // Members of `group` and of this node's own log. The owner's node keeps the first slot, with or without a
 // vote. Empty unless fewer of them are restarted, unusable or leaving than in `group`, or they span more
 // failure domains.

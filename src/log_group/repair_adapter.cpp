@@ -10,12 +10,9 @@ void RepairAdapter::send_repair_message(const std::string& node_name, ByteView m
 storage::Membership RepairAdapter::get_membership(const std::string& node_name) const {
   const LogNode* node = context_.nodes.find_node(node_name);
   if (!node) return storage::Membership::kRemoved;
-  // A process before store version 2 ignores keeps_logs, and its drain waits for copies.
-  const Peer& peer = context_.peers.get_peer(node_name);
-  const bool keeps_logs =
-      node->keeps_logs && (peer.get_incarnation() == Incarnation{} || peer.get_store_version() >= 2);
   // A node that only stops keeps its closed generations, or each rolling restart would copy all of them.
-  return node->is_draining && !keeps_logs ? storage::Membership::kDraining : storage::Membership::kServing;
+  return node->is_draining && !node->keeps_logs ? storage::Membership::kDraining
+                                                : storage::Membership::kServing;
 }
 
 Incarnation RepairAdapter::get_process(const std::string& node_name) const {

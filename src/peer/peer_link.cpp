@@ -39,7 +39,7 @@ void PeerLink::verify_peer(const std::string& name, const PeerIdentity& identity
              !std::ranges::all_of(identity.list_chain_fingerprints(), std::cref(key_filter))) {
     abort({ReasonCode::kUnauthorized,
            fmt::format("the certificate of {} is revoked, or the revocation list is unknown", name)});
-  } else if (is_established && !connection_.get_peer_capabilities().contains(Capability::kPeerMessages2)) {
+  } else if (is_established && !connection_.get_peer_capabilities().contains(Capability::kStoreVersion3)) {
     abort({ReasonCode::kProtocolViolation, "the servers run incompatible releases"});
   }
 }

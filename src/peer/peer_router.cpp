@@ -101,11 +101,6 @@ class PeerRouter::Sender final : public PeerSender {
     return std::exchange(polled_answer_count_, count) < count && count <= max_earlier_answer_count_;
   }
 
-  bool has_session_records() const override {
-    return peer_->control_link &&
-           peer_->control_link->get_peer_capabilities().contains(Capability::kStoreVersion2);
-  }
-
   void end_attempt() override {
     peer_->attempts.erase(attempt_);
     peer_->bulk_users.erase(user_);
@@ -256,11 +251,9 @@ Duration PeerRouter::get_silence(PeerLinkId link, Duration request_age) const {
   return peer_link == nullptr ? request_age : peer_link->get_silence(request_age);
 }
 
-std::uint32_t PeerRouter::get_store_version(PeerLinkId link) const {
+bool PeerRouter::is_unreplicated(PeerLinkId link) const {
   const PeerLink* peer_link = find_link(link);
-  if (peer_link != nullptr && peer_link->get_peer_capabilities().contains(Capability::kNoReplicatedStore))
-    return 0;
-  return peer_link == nullptr ? 1 : peer_link->get_peer_capabilities().get_store_version();
+  return peer_link != nullptr && peer_link->get_peer_capabilities().contains(Capability::kNoReplicatedStore);
 }
 
 // --- Routing ---

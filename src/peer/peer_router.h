@@ -42,7 +42,7 @@ class PeerRouter final : public PeerNetwork {
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
   Duration get_silence(PeerLinkId link, Duration request_age) const override;
-  std::uint32_t get_store_version(PeerLinkId link) const override;
+  bool is_unreplicated(PeerLinkId link) const override;
 
  private:
   struct Peer;

@@ -9,7 +9,6 @@ namespace {
 
 // The queries of one tick then fill a link with less than 100 KiB.
 constexpr std::size_t kMaxSessionQueryCount = 1024;
-constexpr std::uint32_t kSessionQueryVersion = 2;
 
 // A client resumes only after it has fenced the target of a handoff, so a recorded successor supersedes that.
 std::optional<Successor> find_possible_successor(const OwnershipRow& row) {
@@ -206,7 +205,7 @@ void SessionCloser::send_queries(const OwnershipId& ownership, Task& task) {
     Peer& peer = context_.peers.get_peer(name);
     if (name == context_.config.node_name) {
       local_replies_.push_back(make_reply(query.query));
-    } else if (context_.peers.is_connected(peer) && peer.get_store_version() >= kSessionQueryVersion) {
+    } else if (context_.peers.is_connected(peer)) {
       context_.peers.send_message(peer, query);
     } else {
       context_.peers.probe_peer(peer);

@@ -389,12 +389,9 @@ void AccountKeeper::handle_event(const std::string& account, const AccountRefuse
   if (is_request_due || context_.ended_sessions.needs_account(account)) {
     // A stopping node cannot wait for kMinOwnershipDuration, which each acquisition restarts.
     const bool is_urgent = !is_request_due && drainer_.is_shutting_down();
-    if (store_->request_release(account, refusal.owner, is_urgent)) {
-      claimed_accounts_[account] = is_request_due ? "" : refusal.owner;
-      if (is_request_due) return;
-    } else {
-      context_.ended_sessions.stop_waiting(account);
-    }
+    store_->request_release(account, refusal.owner, is_urgent);
+    claimed_accounts_[account] = is_request_due ? "" : refusal.owner;
+    if (is_request_due) return;
   }
   const bool is_owner_available = scheduler_.has_available_target(account, *plan);
   for (const SessionHost* session : sessions) {

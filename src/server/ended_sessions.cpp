@@ -59,12 +59,6 @@ void EndedSessions::handle_acquisition(const std::string& account) {
   for (const ConnectionId connection : list_connections(account)) advance_session({account, connection});
 }
 
-void EndedSessions::stop_waiting(const std::string& account) {
-  for (const ConnectionId connection : list_connections(account)) {
-    if (const Key key{account, connection}; !entries_.at(key).may_resume) end_session(key);
-  }
-}
-
 bool EndedSessions::needs_account(const std::string& account) const {
   return std::ranges::any_of(list_connections(account), [&](ConnectionId connection) {
     return !entries_.at({account, connection}).may_resume;

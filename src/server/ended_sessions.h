@@ -28,8 +28,6 @@ class EndedSessions {
   void end_sessions();
   // Ends the sessions that wait for `account`, until an exception has cost this node the account again.
   void handle_acquisition(const std::string& account);
-  // Ends them without `account`, which its owner cannot release.
-  void stop_waiting(const std::string& account);
 
   bool is_empty() const { return entries_.empty(); }
   bool has_sessions(const std::string& account) const { return !list_connections(account).empty(); }

@@ -6,15 +6,14 @@
 namespace hst::core {
 
 // A side sends a frame, packet or message of a capability only to a peer that has announced it.
+// Bits 2 and 5 are always set, and unused.
 enum class Capability : std::uint32_t {
-  kReasonCodes = 1 << 0,    // ReasonFrame.
-  kLogGroups = 1 << 1,      // LogGroupFrame and StallFrame.
-  kPeerMessages2 = 1 << 2,  // The current layout of the peer messages. A peer link requires it.
-  kQueueDelay = 1 << 3,     // QueueDelayFrame.
-  kFec = 1 << 4,            // FecFrame.
-  kStoreVersion2 = 1 << 5,  // Version 2 of a ReplicatedStore's messages and entries.
-  kLossRate = 1 << 6,       // LossRateFrame.
-  kStoreVersion3 = 1 << 7,
+  kReasonCodes = 1 << 0,        // ReasonFrame.
+  kLogGroups = 1 << 1,          // LogGroupFrame and StallFrame.
+  kQueueDelay = 1 << 3,         // QueueDelayFrame.
+  kFec = 1 << 4,                // FecFrame.
+  kLossRate = 1 << 6,           // LossRateFrame.
+  kStoreVersion3 = 1 << 7,      // The current peer and ReplicatedStore messages. A peer link requires it.
   kNoReplicatedStore = 1 << 8,  // Only on a peer link: the server ignores StoreMessages.
 };
 
@@ -23,10 +22,6 @@ struct Capabilities {
   HST_WIRE_FIELDS(bits)
 
   bool contains(Capability capability) const { return (bits & static_cast<std::uint32_t>(capability)) != 0; }
-  std::uint32_t get_store_version() const {
-    if (contains(Capability::kStoreVersion3)) return 3;
-    return contains(Capability::kStoreVersion2) ? 2 : 1;
-  }
 };
 inline constexpr Capabilities kLocalCapabilities{0b11111111};
 

@@ -55,21 +55,6 @@ TEST(CopyStatusTest, DrainWaitsWhileAnotherLogNeedsTheNodeForItsQuorum) {
   EXPECT_TRUE(group.cluster.run_until(is_drained));
 }
 
-TEST(CopyStatusTest, HoldersCopyForADrainingNodeWhoseReleaseCannotKeepLogs) {
-  constexpr std::size_t kOldNode = 3;  // It has the highest name, so it sends no copies itself.
-  GroupFixture group({.node_count = 4});
-  group.cluster.set_store_version(kOldNode, 1);
-  group.cluster.fail_links(kOldNode);
-  group.cluster.run_for(3s);
-  std::vector<LogNode> nodes = group.cluster.get_directory();
-  nodes[kOldNode].is_draining = true;
-  for (std::size_t index = 0; index < nodes.size(); ++index) {
-    nodes[kOldNode].keeps_logs = index != kOldNode;
-    group.cluster.get_log(index).set_nodes(nodes);
-  }
-  EXPECT_TRUE(group.cluster.run_until([&] { return group.cluster.get_log(kOldNode).is_drained(); }));
-}
-
 TEST(CopyStatusTest, DrainWaitsWhileOnlyDrainingNodesHaveTheOpenGeneration) {
   GroupFixture group;
   for (const std::size_t index : group.members) group.cluster.set_drain_mark(index, true);

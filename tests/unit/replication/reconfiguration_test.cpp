@@ -52,8 +52,8 @@ TEST(ReconfigurationTest, OldDiskWithTombstonesOfAnEarlierReleaseBlocksNoLaterLo
     cluster.kill_node(1);
     add_evictable_tombstones(cluster.get_disk(1));
     const sim::MemoryDisk::Snapshot snapshot = cluster.get_disk(1).take_snapshot();
-    // A running owner needs no report of the other disk, which a node of store version 2 does not get.
-    if (!restarts_owner) cluster.set_store_version(0, 2);
+    // A running owner needs no report of the other disk.
+    cluster.drops_disk_reports = !restarts_owner;
     for (const std::size_t index : {1, 0}) {
       cluster.restart_node(index);
       cluster.run_for(3s);

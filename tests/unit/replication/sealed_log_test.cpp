@@ -148,24 +148,5 @@ TEST(SealedLogTest, ExpiresAtItsUsualTimeOnAHolderThatRestartsWithAWrongClock) {
   EXPECT_EQ(cluster.get_log(0).answer_query(group.ownership, {}, QueryKind::kProbe, {}), make_delivered(100));
 }
 
-TEST(SealedLogTest, KeepsItsMembersWhileAVoterHasStoreVersion1) {
-  SealedLogFixture group;
-  const auto set_store_versions = [&](std::uint32_t version) {
-    for (const std::size_t member : group.members) {
-      group.cluster.set_store_version(member, version);
-      group.cluster.fail_links(member);
-    }
-    group.restart_owner();
-  };
-  set_store_versions(1);
-  ReplicatedLog& log = group.cluster.get_log(group.members[1]);
-  group.cluster.set_drain_mark(group.members[2], true);
-  ASSERT_TRUE(group.cluster.run_until([&] { return group.cluster.get_log(group.members[2]).is_drained(); }));
-  EXPECT_EQ(log.find_group(group.ownership.incarnation)->version, 1U);
-
-  set_store_versions(2);
-  EXPECT_EQ(log.find_group(group.ownership.incarnation)->version, 2U);
-}
-
 }  // namespace
 }  // namespace hst::replication_test

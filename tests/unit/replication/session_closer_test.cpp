@@ -24,11 +24,13 @@ struct HandoffFixture : GroupFixture {
       ++target;
     target_members = cluster.list_members(target);
     const Process& process = cluster.get_process(target);
-    const core::AcceptMessage accept{
-        .target_ticket = {.incarnation = process.incarnation, .store_position = process.committed_position},
-        .target_group = *process.log->find_group(process.incarnation)};
+    // Only stored records have this flag.
+    const std::uint64_t flag = target_records_sessions ? 0 : core::Successor::kRemovesRowBit;
+    const core::AcceptMessage accept{.target_ticket = {.incarnation = process.incarnation,
+                                                       .store_position = process.committed_position | flag},
+                                     .target_group = *process.log->find_group(process.incarnation)};
     source.record_session(SessionRecord::Kind::kStart, "alice");
-    source.record_handoff_target(kTargetEpoch, accept, target_records_sessions);
+    source.record_handoff_target(kTargetEpoch, accept);
     commit_batch(0);
   }
 

@@ -40,6 +40,9 @@ void Process::send_message(PeerLinkId link, ByteView message) {
   if (cluster.drops_redirects &&
       std::holds_alternative<replication::Redirect>(replication::decode_message(message).value()))
     return;
+  if (cluster.drops_disk_reports &&
+      std::holds_alternative<replication::DiskReport>(replication::decode_message(message).value()))
+    return;
   TestCluster::LinkEnd& end = cluster.links_.at(link).get_end(*this);
   end.byte_duration = cluster.get_remote_node(link, node_index).byte_duration;
   Duration delay = kOneWayDelay;
@@ -64,10 +67,6 @@ Duration Process::get_silence(PeerLinkId link, Duration request_age) const {
     return end.byte_duration > 0s && !end.output.empty();
   };
   return std::ranges::any_of(cluster.links_.at(link).ends, is_transferring) ? 0s : request_age;
-}
-
-std::uint32_t Process::get_store_version(PeerLinkId link) const {
-  return cluster.get_remote_node(link, node_index).store_version;
 }
 
 const TestCluster::Node& TestCluster::get_remote_node(PeerLinkId link, std::size_t local_index) const {

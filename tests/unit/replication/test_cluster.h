@@ -29,7 +29,6 @@ struct Process final : PeerNetwork {
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
   Duration get_silence(PeerLinkId link, Duration request_age) const override;
-  std::uint32_t get_store_version(PeerLinkId link) const override;
 
   bool is_running() const { return log && !is_paused; }
 
@@ -96,10 +95,6 @@ class TestCluster {
   void set_ingress_byte_duration(std::size_t node_index, Duration duration) {
     nodes_[node_index].byte_duration = duration;
   }
-  // What the other nodes see from their next connection on.
-  void set_store_version(std::size_t node_index, std::uint32_t version) {
-    nodes_[node_index].store_version = version;
-  }
   // For the processes that start from now on.
   void set_replica_count(std::size_t count) { options_.replica_count = count; }
   void set_drain_mark(std::size_t node_index, bool is_draining);
@@ -117,7 +112,8 @@ class TestCluster {
   std::function<void(Process&, const OwnershipNotice&)> notice_callback;
   std::function<void(Process&)> commit_callback;
   std::function<void(const std::string& text)> event_callback;
-  bool drops_redirects = false;  // No tombstone is restored then, as in earlier releases.
+  bool drops_redirects = false;  // No tombstone is restored then.
+  bool drops_disk_reports = false;
 
  private:
   friend struct Process;
@@ -126,7 +122,6 @@ class TestCluster {
     Process* process = nullptr;
     Duration sync_delay = 200us;
     Duration byte_duration{};
-    std::uint32_t store_version = PeerNetwork::kStoreVersion;
   };
   struct LinkEnd {
     Process* process = nullptr;  // Null at the target until the handshake, and after the failure is reported.
