@@ -37,6 +37,7 @@ A takeover reads everything, so with 100,000 entries in etcd that read doubles i
 - `journal_mode = TRUNCATE` needed new blocks for each commit. A node on a full disk could then not record its incarnation, so it never reached the retention that would have freed space. `PERSIST` keeps 32 KiB.
   A start that needs a new page of the database still fails on a full disk.
 - I expected to need a counter to detect an etcd member's old disk. etcd panics by itself when the leader's commit index exceeds its log ("tocommit is out of range"), so any exit with a status triggers the replacement,
-  if the others have a quorum. If the leader has changed meanwhile, the member catches up under its old ID, and could vote twice in a term. So could an empty member that starts while the others are unreachable.
-  The nodes' views are the defense against both.
+  if the others have a quorum. If the leader has changed meanwhile, the member catches up under its old ID, and could vote twice in a term. The nodes' views are the defense against that.
+- At first every bootstrap had the same cluster and member IDs. An independent test restored one disk from before a rebuild of the cluster: its log joined the new cluster, the logs diverged, nothing exited, and no controller became active again.
+  Now the first member chooses a random token. etcd admits no member to a cluster that has never had a quorum, so the others read the token from their names in its member list, which needs no quorum. A check every 3 s replaces a member of another cluster.
 - etcd refuses a removal until the others have been connected for 5 s, so a replacement right after a start takes that long.

@@ -80,6 +80,7 @@ std::unique_ptr<httplib::ClientImpl> create_http_client(const EtcdConfig& config
   std::smatch match;
   if (!std::regex_match(endpoint, match, kUrlPattern))
     throw_etcd_error(fmt::format("expected an endpoint of the form https://HOST:PORT, found {:?}", endpoint));
+  std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to sockets without MSG_NOSIGNAL.
   const bool uses_tls = match[1].matched;
   const std::string host = match[2].matched ? match[2] : match[3];
   const int port = match[4].matched ? std::stoi(match[4]) : uses_tls ? kHttpsPort : kHttpPort;
@@ -90,6 +91,12 @@ std::unique_ptr<httplib::ClientImpl> create_http_client(const EtcdConfig& config
   // Makes a member that is cut off from its leader fail at once instead of timing out.
   client->set_default_headers({{"Grpc-Metadata-Hasleader", "true"}});
   return client;
+}
+
+void set_timeouts(httplib::ClientImpl& client, std::chrono::milliseconds timeout) {
+  client.set_connection_timeout(timeout);
+  client.set_read_timeout(timeout);
+  client.set_write_timeout(timeout);
 }
 
 std::string describe_failure(const std::string& endpoint, const httplib::Result& result) {
@@ -124,10 +131,18 @@ nlohmann::json make_etcd_range(const std::string& prefix, const std::string& fir
   return {{"key", encode_etcd_bytes(std::max(prefix, first_key))}, {"range_end", encode_etcd_bytes(end)}};
 }
 
-EtcdConnection::EtcdConnection(EtcdConfig config)
-    : config_(std::move(config)), request_timeout_(kMinRequestTimeout) {
-  std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes to sockets without MSG_NOSIGNAL.
+std::optional<EtcdPeerView> query_etcd_peer(const EtcdConfig& config, const std::string& peer_url) {
+  const auto client = create_http_client(config, peer_url);
+  set_timeouts(*client, kMinRequestTimeout);
+  const httplib::Result result = client->Get("/members");
+  ERR_clear_error();
+  if (!result || result->status != kHttpOk) return std::nullopt;
+  return EtcdPeerView{std::stoull(result->get_header_value("X-Etcd-Cluster-ID"), nullptr, 16),
+                      nlohmann::json::parse(result->body)};
 }
+
+EtcdConnection::EtcdConnection(EtcdConfig config)
+    : config_(std::move(config)), request_timeout_(kMinRequestTimeout) {}
 
 EtcdConnection::~EtcdConnection() = default;
 
@@ -139,9 +154,7 @@ nlohmann::json EtcdConnection::post_request(const std::string& path, const nlohm
   for (std::size_t attempt = 0; attempt < config_.endpoints.size(); ++attempt, ++failure_count_) {
     const std::string& endpoint = config_.endpoints[failure_count_ % config_.endpoints.size()];
     if (!client_) client_ = create_http_client(config_, endpoint);
-    client_->set_connection_timeout(request_timeout_);
-    client_->set_read_timeout(request_timeout_);
-    client_->set_write_timeout(request_timeout_);
+    set_timeouts(*client_, request_timeout_);
     const auto start_time = std::chrono::steady_clock::now();
     const httplib::Result result = client_->Post(path, body, "application/json");
     const auto duration =

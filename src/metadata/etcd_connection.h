@@ -17,6 +17,14 @@ std::string decode_etcd_bytes(const nlohmann::json& object, const char* field);
 // The keys that start with `prefix` and do not precede `first_key`. `prefix` must have a byte below 0xff.
 nlohmann::json make_etcd_range(const std::string& prefix, const std::string& first_key = {});
 
+// What one member tells its peers, also without a quorum.
+struct EtcdPeerView {
+  std::uint64_t cluster_id = 0;
+  nlohmann::json members;
+};
+// Blocks. Returns nothing if the member does not answer. `config` supplies the certificates.
+std::optional<EtcdPeerView> query_etcd_peer(const EtcdConfig& config, const std::string& peer_url);
+
 // Keeps one connection, at first to the first endpoint. It sends nothing between requests.
 class EtcdConnection {
  public:

@@ -27,9 +27,13 @@ struct EtcdSupervisorConfig {
 // The configuration of a client on the machine of `config.name`, which prefers that member.
 EtcdConfig make_etcd_client_config(const EtcdSupervisorConfig& config);
 
-// Runs the `etcd` on PATH as one member, and restarts it when it exits. A member that has forgotten its votes
-// or entries must not return under its ID. So if its data directory is empty or etcd has aborted, and the
-// other members have a quorum, the supervisor removes the member and adds it again. Destruction stops etcd.
+// Runs the `etcd` on PATH as one member, and restarts it when it exits. Destruction stops etcd.
+//
+// A member that has forgotten its votes or entries must not return under its ID. So while the other members
+// have a quorum, the supervisor removes its member and adds it again if the data directory is empty, if etcd
+// has aborted, or if the data is that of another cluster. Without that quorum, an empty member starts only if
+// it has never run. The first member creates a cluster, with a random ID, if it is empty and no other
+// answers.
 class EtcdSupervisor {
  public:
   // Throws Error if etcd cannot be executed.

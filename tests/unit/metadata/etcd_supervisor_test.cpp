@@ -107,6 +107,33 @@ TEST_F(EtcdSupervisorTest, MemberWithOldDiskVotesAgain) {
   commit_through_member(0);
 }
 
+TEST_F(EtcdSupervisorTest, MemberWithTheDiskOfAnEarlierClusterJoinsThePresentOne) {
+  start_cluster();
+  // The earlier cluster has the longer log.
+  for (int count = 0; count < 20; ++count) commit_through_member(1);
+  const std::filesystem::path backup_directory = directory.get_path() / "backup";
+  for (auto& supervisor : supervisors) supervisor.reset();
+  rename(configs[1].data_directory, backup_directory);
+  for (const EtcdSupervisorConfig& config : configs) remove_all(config.data_directory);
+  head.reset();
+  start_cluster();
+  for (auto& supervisor : supervisors) supervisor.reset();
+  remove_all(configs[1].data_directory);
+  rename(backup_directory, configs[1].data_directory);
+  start_cluster();
+}
+
+TEST_F(EtcdSupervisorTest, FirstMemberThatStartsEmptyAndAloneJoinsTheOthersLater) {
+  start_cluster();
+  for (auto& supervisor : supervisors) supervisor.reset();
+  remove_all(configs[0].data_directory);
+  start_member(0);
+  ASSERT_TRUE(wait_until([&] { return exists(configs[0].data_directory / "member" / "wal"); }));
+  start_member(1);
+  start_member(2);
+  commit_through_member(0);
+}
+
 TEST_F(EtcdSupervisorTest, ClientOfAnotherAuthorityIsRejected) {
   start_cluster();
   const CertifiedKey key =
