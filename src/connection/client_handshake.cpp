@@ -88,10 +88,14 @@ KeyLogRecord ClientHandshake::derive_keys() const {
 // Handoffs wait for a peer link, so its handshake must outlast a burst of losses within prepare_timeout. A
 // client cannot tell loss from an overloaded server, and sends no copies.
 int ClientHandshake::get_copy_count() const {
-  if (!profile_.is_peer_link || timer_.get_deadline() == kImmediately) return 0;
-  return RedundancyBudget(
-             {RedundancyBudget::kSuspectedLossRate, get_timeout().get_initial(), context_.scheduling_delay})
-      .get_copy_count();
+  if (!profile_.is_peer_link) return 0;
+  const auto count_copies = [this](double loss_rate) {
+    return RedundancyBudget({loss_rate, get_timeout().get_initial(), context_.scheduling_delay})
+        .get_copy_count();
+  };
+  if (timer_.get_deadline() != kImmediately) return count_copies(RedundancyBudget::kSuspectedLossRate);
+  // The server answers each copy with its whole flight.
+  return std::min(count_copies(context_.links.shared_loss.get_rate()), 1);
 }
 
 // The server has reported no delay yet. Servers that share cores have similar ones.
