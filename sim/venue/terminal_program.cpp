@@ -128,6 +128,12 @@ void Terminal::handle_final_offset(const FinalOffsetResolved& resolved) {
         offset, ledger_.order_count, written_size_);
   }
   if (connector_.resume() == Status::kOk) return;
+  // A terminal that is cut off misses the CLOSE with which a shutdown ends its session.
+  is_closed_by_shutdown_ |=
+      venue_.has_shutdown && std::ranges::any_of(venue_.sessions, [&](const SessionHistory& session) {
+        return session.terminal == &history_ && session.connection == history_.id &&
+               session.end_cause == CloseCause::kClosedLocally;
+      });
   SIM_REQUIRE(!history_.failover_timeout || !was_connected_ || is_closed_by_shutdown_ || may_lack_answer ||
                   may_resume_time_out,
               "availability: terminal {}: it cannot resume", history_.index);
