@@ -38,8 +38,10 @@ class Connection : public HandoffHost {
   Duration get_request_age() const { return keepalive_.get_request_age(context_.now); }
   // As in FailureDetector.
   Duration get_silence(Duration request_age) const {
-    return failure_detector_.get_silence(context_.now, request_age, get_answer_timeout(),
-                                         2 * stream_.get_peer_queue_delay() + get_queue_delay());
+    const Duration queue_delay = 2 * stream_.get_peer_queue_delay() + get_queue_delay();
+    // The request may be on another link. One that only receives still has the RTT of its handshake.
+    const Duration timeout = keepalive_.get_request_time() == kNever ? queue_delay : get_answer_timeout();
+    return failure_detector_.get_silence(context_.now, request_age, timeout, queue_delay);
   }
   Side get_side() const { return side_; }
   bool is_in_group(const ConnectionGroup& group) const { return &group_ == &group; }

@@ -1,5 +1,7 @@
 #pragma once
 
+#include <utility>
+
 #include "base/timers.h"
 
 namespace hst::core {
@@ -18,6 +20,11 @@ class RttEstimator {
   void add_sample(Duration sample) {
     latest_ = std::max<Duration>(sample, 1us);
     minimum_ = std::min(minimum_, latest_);
+    // The initial RTT was mostly a wait for the handshake. Smoothing it would even increase the deviation.
+    if (!std::exchange(has_sample_, true) && 4 * latest_ < smoothed_) {
+      smoothed_ = latest_;
+      deviation_ = latest_ / 2;
+    }
     // One sample that spans a pause of the peer must not delay loss recovery for many round trips.
     const Duration bounded_sample = std::min<Duration>(latest_, 4 * smoothed_ + 20ms);
     deviation_ += (std::chrono::abs(smoothed_ - bounded_sample) - deviation_) / 4;
@@ -25,6 +32,7 @@ class RttEstimator {
   }
   void reset_minimum() { minimum_ = latest_; }
 
+  bool has_sample() const { return has_sample_; }
   Duration get_smoothed() const { return smoothed_; }
   Duration get_deviation() const { return deviation_; }
   // The part of the deviation that samples have confirmed.
@@ -46,6 +54,7 @@ class RttEstimator {
   Duration deviation_;
   Duration minimum_;
   Duration latest_;
+  bool has_sample_ = false;
 };
 
 }  // namespace hst::core

@@ -106,7 +106,11 @@ void SegmentSender::apply_range_report(const RangeReportFrame& report, SendBuffe
 // --- Timeout ---
 
 RetransmissionTimeout SegmentSender::get_timeout() const {
-  const RttEstimator& rtt = recovery_.get_rtt();
+  // A longer handshake has usually waited for others. An idle link keeps that RTT until its first handoff.
+  constexpr Duration kMaxUnsampledLinkRtt = 100ms;
+  RttEstimator rtt = recovery_.get_rtt();
+  if (role_ == StreamRole::kPeerLink && !rtt.has_sample())
+    rtt = RttEstimator(std::min(rtt.get_smoothed(), kMaxUnsampledLinkRtt));
   const Duration answer_delay = role_ == StreamRole::kPeerLink ? kAckDelay : answer_delay_.get_estimate();
   return {.rtt = rtt.get_current(),
           .rtt_deviation = rtt.get_deviation(),

@@ -78,6 +78,18 @@ TEST(FailoverTest, ClientTradesAgainWithinTheTimeoutAndFourRtts) {
   }
 }
 
+TEST(FailoverTest, SlowHandshakesBetweenServersDoNotDelayALaterFailover) {
+  TestbedConfig config = make_replicated_config();
+  config.server_link.delay = 200ms;
+  Testbed testbed(config);
+  testbed.get_network().get_server_link() = {};
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(2000, 2ms));
+  testbed.run_for(3s);
+  history.allow_failure();
+  testbed.source.kill_process();
+  EXPECT_LE(to_seconds(measure_max_delay(testbed, history)), to_seconds(kFailoverTimeout + 4 * kRtt + 5ms));
+}
+
 TEST(FailoverTest, HandshakeBesideTheFenceSavesARoundTrip) {
   // The cut hides the last ACKs, so the handshake starts with an offset below the final one.
   for (const Duration cut_time : {0ms, 10ms}) {
