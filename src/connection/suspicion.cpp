@@ -22,7 +22,7 @@ std::optional<Suspicion::Query> Suspicion::poll_query(TimePoint now, const Silen
     last_query_time_ = now;
     if (verdict_ == Verdict::kActive) verdict_ = Verdict::kNone;
   }
-  is_backoff_ = should_back_off(silence);
+  is_pacing_owner_queries_ = last_query_time_ != TimePoint::min() || should_back_off(silence);
   deadline_ = get_query_time(silence);
   return query;
 }
@@ -32,7 +32,7 @@ void Suspicion::handle_answering_owner() {
   last_query_time_ = TimePoint::min();
   deadline_ = kNever;
   verdict_ = Verdict::kNone;
-  has_sent_fence_ = is_backoff_ = false;
+  has_sent_fence_ = is_pacing_owner_queries_ = false;
 }
 
 void Suspicion::handle_verdict(TimePoint now, bool is_owner_active) {
@@ -42,6 +42,8 @@ void Suspicion::handle_verdict(TimePoint now, bool is_owner_active) {
 
 bool Suspicion::should_back_off(const Silence& silence) const {
   if (verdict_ != Verdict::kNone) return verdict_ == Verdict::kActive;
+  // An overloaded member sheds queries. At 30% loss, one of these would almost always have had a reply.
+  if (last_query_time_ >= silence.start_time + silence.timeout + silence.timeout / 4) return true;
   return silence.start_time < false_suspicion_time_ + kFalseSuspicionLifetime &&
          silence.queue_delay > silence.timeout / kMinQueueDivisor;
 }
@@ -50,13 +52,13 @@ TimePoint Suspicion::get_query_time(const Silence& silence) const {
   // The probes let the members check the owner during the second half of the timeout.
   const TimePoint probe_time = silence.start_time + silence.timeout / 2;
   const TimePoint fence_time = silence.start_time + silence.timeout;
-  const bool is_backoff = should_back_off(silence);
-  if (last_query_time_ < fence_time && is_backoff) return fence_time;
+  if (should_back_off(silence)) {
+    if (last_query_time_ < fence_time) return fence_time;
+    return last_query_time_ + std::min(last_query_time_ - probe_time, kMaxQueryInterval);
+  }
   if (last_query_time_ < probe_time) return probe_time;
-  if (verdict_ == Verdict::kActive)
-    return last_query_time_ + std::min(last_query_time_ - silence.start_time, kMaxQueryInterval);
-  const Duration interval = get_repeat_interval(silence.timeout, last_query_time_ - probe_time);
-  const TimePoint time = last_query_time_ + (is_backoff ? std::max(interval, silence.timeout / 2) : interval);
+  const TimePoint time =
+      last_query_time_ + get_repeat_interval(silence.timeout, last_query_time_ - probe_time);
   return last_query_time_ < fence_time ? std::min(time, fence_time) : time;
 }
 

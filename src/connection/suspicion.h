@@ -32,8 +32,11 @@ class Suspicion {
 
   // Whether the timeout has passed, and a member misses the owner too.
   bool is_confirmed() const { return has_sent_fence_ && verdict_ == Verdict::kSilent; }
-  // In a backoff, only a query to a member permits another to the owner, whose last was at `last_time`.
-  bool defers_owner_query(TimePoint last_time) const { return is_backoff_ && last_time >= last_query_time_; }
+  // In a backoff, and once the members are asked, only a query to them permits another to the owner, whose
+  // last was at `last_time`.
+  bool defers_owner_query(TimePoint last_time) const {
+    return is_pacing_owner_queries_ && last_time >= last_query_time_;
+  }
   TimePoint get_deadline() const { return deadline_; }
 
  private:
@@ -48,7 +51,7 @@ class Suspicion {
   Verdict verdict_ = Verdict::kNone;  // kActive prevails, and lasts until the next query.
   std::uint8_t rotation_ = 0;
   bool has_sent_fence_ = false;
-  bool is_backoff_ = false;
+  bool is_pacing_owner_queries_ = false;
 };
 
 }  // namespace hst::core

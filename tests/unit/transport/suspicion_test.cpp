@@ -39,8 +39,13 @@ TEST_F(SuspicionTest, FirstSuspicionProbesAllMembersEvenBehindAQueue) {
 
 TEST_F(SuspicionTest, ActiveOwnerDoublesTheInterval) {
   EXPECT_THAT(run_silence(4s, 0s, /*is_owner_active=*/true),
-              ElementsAre("200 all", "400 one", "800 one", "1600 one", "2600 one", "3600 one"));
+              ElementsAre("200 all", "400 one", "600 one", "1000 one", "1800 one", "2800 one", "3800 one"));
   EXPECT_FALSE(suspicion_.is_confirmed());
+}
+
+TEST_F(SuspicionTest, UnansweredQueriesCauseABackoff) {
+  EXPECT_THAT(run_silence(3s, 0s),
+              ElementsAre("200 all", "300 all", "400 all", "500 all", "800 one", "1400 one", "2400 one"));
 }
 
 TEST_F(SuspicionTest, FalseSuspicionBehindAQueueCausesABackoffThatExpires) {
