@@ -44,6 +44,8 @@ return {
     "QUEUE_DELAY delay_us",
     "REPAIR window_size symbols:bytes",
     "LOSS_RATE loss_rate",
+    "TRAIN_LOSS first_lost_count last_lost_count",
+    "CONGESTED",
   },
   group_member = "MEMBER name:text ip:ip port",
   -- Precedes the type byte of each peer message.

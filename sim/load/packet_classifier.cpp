@@ -28,6 +28,8 @@ bool is_incidental(const core::Frame& frame) {
   return std::holds_alternative<core::SackFrame>(frame) || std::holds_alternative<core::WindowFrame>(frame) ||
          std::holds_alternative<core::QueueDelayFrame>(frame) ||
          std::holds_alternative<core::LossRateFrame>(frame) ||
+         std::holds_alternative<core::TrainLossFrame>(frame) ||
+         std::holds_alternative<core::CongestedFrame>(frame) ||
          std::holds_alternative<core::StorePositionFrame>(frame);
 }
 

@@ -242,8 +242,9 @@ void Connection::measure_loss(const Channel& channel, const Packet& packet) {
   };
   const auto add_sample = [&](PacketNumber number, bool is_lost) {
     own_loss.add_packet(context_.now, is_lost);
-    if (is_pooled(number))
-      group_.shared_loss.add_packet(context_.now, channel.get_last_receive_time(), is_lost);
+    if (!is_pooled(number)) return;
+    group_.shared_loss.add_packet(context_.now, channel.get_last_receive_time(), is_lost);
+    if (is_lost && pooled_loss_count_ < UINT8_MAX) ++pooled_loss_count_;
   };
   const PacketNumber number = packet.header.number;
   if (!channel.is_newest(packet)) {
@@ -256,19 +257,32 @@ void Connection::measure_loss(const Channel& channel, const Packet& packet) {
     add_sample(number - distance, /*is_lost=*/true);
   add_sample(number, /*is_lost=*/false);
   if (shares_loss_estimate()) {
-    const float evidence = stream_.take_congestion_evidence();
-    group_.shared_loss.add_congestion_evidence(
-        context_.now, evidence / static_cast<float>(own_loss.get_sampling_interval()));
-    return schedule_loss_alerts();
+    const float weight = 1 / static_cast<float>(own_loss.get_sampling_interval());
+    group_.shared_loss.add_trains(context_.now, stream_.take_train_losses(), weight);
+    if (const auto* trains = packet.find_frame<TrainLossFrame>())
+      group_.shared_loss.add_trains(context_.now, *trains, weight);
+    if (stream_.is_congested() || is_peer_congested_)
+      group_.shared_loss.remove_losses(std::exchange(pooled_loss_count_, 0));
+    schedule_loss_alerts();
+  } else if (&channel == &*channel_) {
+    const auto* frame = packet.find_frame<LossRateFrame>();
+    own_loss.set_prior(frame == nullptr ? 0 : decode_loss_rate(frame->loss_rate));
   }
-  const auto* frame = packet.find_frame<LossRateFrame>();
-  if (&channel == &*channel_) own_loss.set_prior(frame == nullptr ? 0 : decode_loss_rate(frame->loss_rate));
+}
+
+void Connection::write_loss_reports(Writer& frames) {
+  if (should_report_loss_rate())
+    frames.write_tagged(LossRateFrame{encode_loss_rate(group_.shared_loss.get_rate())});
+  if (!peer_capabilities_.contains(Capability::kCongestionReports)) return;
+  if (stream_.is_congested() || is_group_congested()) frames.write_tagged(CongestedFrame{});
+  if (shares_loss_estimate()) return;
+  const TrainLossFrame trains = stream_.take_train_losses();
+  if (trains.first_lost_count + trains.last_lost_count > 0) frames.write_tagged(trains);
 }
 
 void Connection::apply_shared_loss_rate() {
-  if (!shares_loss_estimate()) return;
-  stream_.get_loss_estimator().set_prior(group_.shared_loss.get_rate());
-  stream_.set_group_congested(group_.shared_loss.is_congested(context_.now));
+  if (shares_loss_estimate()) stream_.get_loss_estimator().set_prior(group_.shared_loss.get_rate());
+  stream_.set_congestion_reported(is_peer_congested_ || is_group_congested());
 }
 
 // A client with packets enough for its own estimate would ignore the frame.
@@ -316,6 +330,7 @@ void Connection::receive_packet(const Packet& packet) {
     channel_->record_packet(context_.now, packet, /*is_kept=*/!packet.header.segment);
     return;
   }
+  is_peer_congested_ = packet.find_frame<CongestedFrame>() != nullptr;
   const Duration earlier_rtt = stream_.get_latest_rtt();
   const bool is_kept =
       stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet), get_reply_delay());
@@ -375,8 +390,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write_frames(packet);
     channel_->get_votes().write_frames(now, stream_, packet.frames);
     attach_frames(packet.frames);
-    if (should_report_loss_rate())
-      packet.frames.write_tagged(LossRateFrame{encode_loss_rate(group_.shared_loss.get_rate())});
+    write_loss_reports(packet.frames);
     if (get_queue_delay() > 0s && peer_capabilities_.contains(Capability::kQueueDelay))
       packet.frames.write_tagged(QueueDelayFrame{get_queue_delay()});
     if (is_sending()) write_stream(packet);

@@ -170,7 +170,9 @@ class Connection : public HandoffHost {
   }
   // A client's connections may lead anywhere, so it takes the prior from its server.
   bool shares_loss_estimate() const { return side_ == Side::kServer || group_.profile.is_peer_link; }
+  bool is_group_congested() const { return group_.shared_loss.is_congested(context_.now); }
   bool should_report_loss_rate() const;
+  void write_loss_reports(Writer& frames);
   void schedule_loss_alerts();
   // Whether a packet is due only for its LOSS_RATE.
   bool poll_loss_alert();
@@ -191,6 +193,8 @@ class Connection : public HandoffHost {
   bool has_buffer_quota_ = false;
   bool is_handle_valid_ = true;
   bool is_reply_due_ = false;
+  bool is_peer_congested_ = false;
+  std::uint8_t pooled_loss_count_ = 0;
   std::uint8_t loss_alert_number_ = group_.shared_loss.get_alert_number();
   std::uint8_t due_loss_alert_count_ = 0;
   std::uint32_t queued_ownership_event_count_ = 0;

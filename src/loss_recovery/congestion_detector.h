@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/timers.h"
+#include "wire/frames.h"
 
 namespace hst::core {
 
@@ -11,13 +12,10 @@ namespace hst::core {
 // lost exactly one of the two.
 class CongestionDetector {
  public:
-  // Random loss reaches the threshold about once in 200,000 such trains.
-  static constexpr float kFirstLostEvidence = -3;
-  static constexpr float kLastLostEvidence = 1;
-
-  // Returns whether `evidence` has completed a detection.
-  bool add_evidence(TimePoint now, float evidence) {
-    score_ = std::max(score_ + evidence, 0.0F);
+  // Returns whether `trains` have completed a detection. Each counts with `weight`.
+  bool add_trains(TimePoint now, const TrainLossFrame& trains, float weight = 1) {
+    const int evidence = trains.last_lost_count - kFirstLostWeight * trains.first_lost_count;
+    score_ = std::max(score_ + weight * static_cast<float>(evidence), 0.0F);
     if (score_ < kThreshold) return false;
     score_ = 0;
     end_time_ = now + kHoldTime;
@@ -26,6 +24,8 @@ class CongestionDetector {
   bool is_congested(TimePoint now) const { return now < end_time_; }
 
  private:
+  // With these, random loss causes a detection less than once in 200,000 such trains.
+  static constexpr int kFirstLostWeight = 3;
   static constexpr float kThreshold = 20;
   // For the retransmissions of the overflow, which keep the queue full at first.
   static constexpr Duration kHoldTime = 2s;

@@ -44,10 +44,9 @@ void LossEstimator::set_prior(double rate) {
   prior_ = static_cast<float>(rate);
 }
 
-void LossEstimator::add_reordered_packet() {
-  if (latest_losses_ == 0) return;
-  latest_losses_ &= latest_losses_ - 1;
-  counts_.lost = std::max(counts_.lost - 1, 0.0F);
+void LossEstimator::remove_losses(int count) {
+  counts_.lost = std::max(counts_.lost - static_cast<float>(count), 0.0F);
+  for (; count > 0 && latest_losses_ != 0; --count) latest_losses_ &= latest_losses_ - 1;
 }
 
 void LossEstimator::halve_expired_counts(TimePoint now) {

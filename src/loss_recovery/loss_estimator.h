@@ -25,7 +25,8 @@ class LossEstimator {
   // Returns whether the loss has fallen so far that the count starts again.
   bool add_packet(TimePoint now, bool is_lost);
   // A packet that was counted as lost has arrived.
-  void add_reordered_packet();
+  void add_reordered_packet() { remove_losses(latest_losses_ == 0 ? 0 : 1); }
+  void remove_losses(int count);
   // `rate` is that of similar paths.
   void set_prior(double rate);
   // With more packets, the path's own count resolves any rate that justifies a copy.

@@ -59,6 +59,8 @@ bool LossRecovery::handle_sack(TimePoint now, const Acknowledgement& acknowledge
                                rtt_);
   detect_losses(now, ranges);
   is_congested_ = congestion_detector_.is_congested(now);
+  // The losses so far were the senders' own, and justify no redundancy later either.
+  if (!allows_redundancy()) loss_estimator_ = {};
   return true;
 }
 
@@ -75,11 +77,10 @@ void LossRecovery::add_to_train(TimePoint now, TrainPosition position, bool is_l
   if (position == TrainPosition::kLater) is_train_last_lost_ = is_lost;
   if (position != TrainPosition::kFirst) return;
   if (is_train_first_lost_ != is_train_last_lost_) {
-    const float evidence =
-        is_train_last_lost_ ? CongestionDetector::kLastLostEvidence : CongestionDetector::kFirstLostEvidence;
-    congestion_evidence_ += evidence;
-    // The losses so far were this sender's own, and justify no redundancy later either.
-    if (congestion_detector_.add_evidence(now, evidence)) loss_estimator_ = {};
+    std::uint8_t& count =
+        is_train_last_lost_ ? train_losses_.last_lost_count : train_losses_.first_lost_count;
+    count = std::min(count + 1, UINT8_MAX);
+    congestion_detector_.add_trains(now, {is_train_first_lost_, is_train_last_lost_});
   }
   is_train_first_lost_ = is_train_last_lost_ = is_lost;
 }
@@ -122,8 +123,7 @@ PathEstimate LossRecovery::estimate_path(Duration rtt) const {
   const double scale = std::min(1.0, 2.0 * rtt / rtt_.get_smoothed());
   const auto window = static_cast<std::uint32_t>(scale * congestion_.get_measured_window());
   PathEstimate estimate{rtt, window};
-  // The next epoch would need many more losses to suspend its redundancy again.
-  if (!is_congested_) loss_estimator_.export_state(estimate);
+  loss_estimator_.export_state(estimate);
   return estimate;
 }
 

@@ -47,8 +47,11 @@ class LossRecovery {
   std::size_t get_message_packet_count() const { return message_packet_count_; }
   // As of the latest SACK: whether the loss grows with this sender's rate.
   bool is_congested() const { return is_congested_; }
-  // The sum of CongestionDetector's evidence since the previous call.
-  float take_congestion_evidence() { return std::exchange(congestion_evidence_, 0); }
+  // The peer, or the group of similar paths, has detected congestion.
+  void set_congestion_reported(bool is_reported) { is_congestion_reported_ = is_reported; }
+  bool allows_redundancy() const { return !is_congested_ && !is_congestion_reported_; }
+  // Those since the previous call.
+  TrainLossFrame take_train_losses() { return std::exchange(train_losses_, {}); }
   // The part of the smoothed RTT that exceeds the recent minimum.
   Duration get_queue_delay() const { return queue_delay_; }
   // The start for the next epoch's path, which has the round-trip time `rtt` and shares the client's link.
@@ -90,13 +93,14 @@ class LossRecovery {
   TimePoint last_send_time_ = kImmediately;
   Duration rtt_floor_ = Duration::max();  // The minimum of each RTT sample less the drift until its time.
   Duration queue_delay_{};
-  [[no_unique_address]] CongestionDetector congestion_detector_;  // The next member uses its padding.
-  float congestion_evidence_ = 0;
+  [[no_unique_address]] CongestionDetector congestion_detector_;  // The next members use its padding.
+  TrainLossFrame train_losses_;
   std::uint16_t train_first_size_ = 0;  // Of the train that is being sent.
   // Of the train that is being acknowledged.
   bool is_train_first_lost_ = false;
   bool is_train_last_lost_ = false;
   bool is_congested_ = false;
+  bool is_congestion_reported_ = false;
   bool is_fec_active_ = false;
   bool is_peer_overloaded_ = false;
   std::uint32_t message_packet_count_ = 0;

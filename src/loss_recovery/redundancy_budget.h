@@ -2,7 +2,7 @@
 
 #include <cmath>
 
-#include "base/timers.h"
+#include "loss_recovery/loss_estimator.h"
 
 namespace hst::core {
 
@@ -53,6 +53,8 @@ class RedundancyBudget {
   bool needs_attached_copies() const {
     return is_path_lossy() && expected_delay_ * std::pow(loss_rate_, get_copy_count()) > kPacketCost;
   }
+
+  bool is_loss_heavy() const { return loss_rate_ >= kHeavyLossRate; }
 
   // Symbols travel inside other packets, so they are worthwhile at any queue delay.
   bool allows_fec() const { return loss_rate_ >= kMinFecLossRate; }

@@ -14,11 +14,13 @@ class RedundantCopies {
   // `range` has just been sent, and gets `count` copies. They also cover the ranges whose copies are pending.
   void add_range(OffsetRange range, int count, TimePoint now, Duration interval) {
     if (count == 0) return;
+    // Messages in quick succession share their copies, and each would otherwise repeat all earlier ones.
+    const bool may_pair_with_original = is_empty() && count > 1;
     range_ = is_empty() ? range
                         : OffsetRange{std::min(range_.begin, range.begin), std::max(range_.end, range.end)};
     if (range_.get_size() > kMaxSize) range_.begin = StreamOffset{range_.end.get_value() - kMaxSize};
     count_ = static_cast<std::uint8_t>(count);
-    due_time_ = count > 1 && is_pair_open() ? now : now + interval;
+    due_time_ = may_pair_with_original && is_pair_open() ? now : now + interval;
   }
   // Cancels the copies of the bytes from `offset` on.
   void remove_from(StreamOffset offset) {

@@ -21,8 +21,13 @@ class SharedLoss {
     ++alert_number_;
   }
   void add_reordered_packet() { estimator_.add_reordered_packet(); }
-  void add_congestion_evidence(TimePoint now, float evidence) {
-    if (!detector_.add_evidence(now, evidence)) return;
+  // One path has caused these losses itself, so they predict nothing for the others.
+  void remove_losses(int count) { estimator_.remove_losses(count); }
+  void add_trains(TimePoint now, const TrainLossFrame& trains, float weight) {
+    // No single report, true or not, decides for the whole group.
+    const int train_count = trains.first_lost_count + trains.last_lost_count;
+    if (train_count == 0 || !detector_.add_trains(now, trains, weight / static_cast<float>(train_count)))
+      return;
     estimator_ = {};
     restart_time_ = now;
   }

@@ -164,7 +164,7 @@ RedundancyBudget SegmentSender::get_budget(Duration queue_delay, bool has_timed_
   constexpr Duration kToleratedJitter = 2ms;
   // A link's packet has a batch of about this many messages, which its loss would all delay.
   constexpr int kLinkBatchSize = 16;
-  if (recovery_.is_congested() || is_group_congested_) return RedundancyBudget({});
+  if (!recovery_.allows_redundancy()) return RedundancyBudget({});
   RedundancyBudget::Conditions conditions{
       .loss_rate = std::max(recovery_.get_loss_estimator().get_rate(),
                             has_timed_out ? RedundancyBudget::kSuspectedLossRate : 0),
@@ -176,6 +176,19 @@ RedundancyBudget SegmentSender::get_budget(Duration queue_delay, bool has_timed_
     conditions.message_rate = message_rate_.get_rate();
   }
   return RedundancyBudget(conditions);
+}
+
+// Redundancy inside other packets forms no trains, so a few of them get a copy of the same size.
+void SegmentSender::schedule_congestion_probe(TimePoint now, std::size_t size, const SendBuffer& buffer) {
+  constexpr int kMinProbeDistance = 4;
+  constexpr Duration kMinProbeInterval = 20ms;
+  enlarged_packet_count_ = std::min(enlarged_packet_count_ + 1, kMinProbeDistance);
+  if (enlarged_packet_count_ < kMinProbeDistance || now < congestion_probe_time_) return;
+  enlarged_packet_count_ = 0;
+  congestion_probe_time_ = now + kMinProbeInterval;
+  const OffsetRange span = get_unreceived_span(buffer);
+  const std::size_t copy_size = std::min<std::size_t>(size, span.get_size());
+  copies_.add_range({StreamOffset{span.end.get_value() - copy_size}, span.end}, 1, now, 0s);
 }
 
 // An interval below the timers' granularity would not separate the copies from a burst of losses.
@@ -286,6 +299,7 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
   if (range.is_empty() && now < fec_encoder_.get_due_time()) return packet.header.segment.reset();
 
   const bool has_new_data = range.end > buffer.get_sent_offset();
+  const bool is_enlarged = has_new_data && (is_coded || range.begin < buffer.get_sent_offset());
   if (has_new_data) message_rate_.add_message(now);
   const bool is_message =
       has_new_data || (!is_copying_ && !is_loss_probe_due() && !buffer.get_lost_ranges().empty());
@@ -306,6 +320,8 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
 
   update_fec_window_limit(range, buffer);
   buffer.mark_sent(range);
+  if (is_enlarged && copies_.is_empty() && budget.is_loss_heavy())
+    schedule_congestion_probe(now, packet.frames.get_size() + range.get_size(), buffer);
   recovery_.handle_sent(now,
                         {.number = packet.header.number,
                          .range = range,

@@ -39,9 +39,8 @@ class SegmentSender {
   RetransmissionTimeout get_timeout() const;
   // A message that has timed out suggests a loss that the estimate lacks.
   RedundancyBudget get_budget(Duration queue_delay, bool has_timed_out = false) const;
-  // Whether the loss of all similar paths grows with their rate.
-  void set_group_congested(bool is_congested) { is_group_congested_ = is_congested; }
-  float take_congestion_evidence() { return recovery_.take_congestion_evidence(); }
+  void set_congestion_reported(bool is_reported) { recovery_.set_congestion_reported(is_reported); }
+  TrainLossFrame take_train_losses() { return recovery_.take_train_losses(); }
   AnswerDelay& get_answer_delay() { return answer_delay_; }
   void set_local_queue_delay(Duration delay) { local_queue_delay_ = delay; }
   void set_peer_queue_delay(Duration delay) { peer_queue_delay_ = delay; }
@@ -65,13 +64,16 @@ class SegmentSender {
   // `range` holds the new bytes that `packet` will carry, if any.
   void write_fec_symbols(TimePoint now, OutgoingPacket& packet, OffsetRange range,
                          const RedundancyBudget& budget, const SendBuffer& buffer);
+  // Call it for a packet of `size` bytes that has symbols or attached copies, but no copy of its own.
+  void schedule_congestion_probe(TimePoint now, std::size_t size, const SendBuffer& buffer);
   // Call it before `range` is marked as sent.
   void update_fec_window_limit(OffsetRange range, const SendBuffer& buffer);
 
   LossRecovery recovery_;
   TimePoint silence_start_time_ = kNever;  // Since when the sender has waited for progress.
   TimePoint probe_deadline_ = kNever;
-  TimePoint batch_time_ = kImmediately;  // Before it, new data waits for a full packet or the ACK.
+  TimePoint batch_time_ = kImmediately;             // Before it, new data waits for a full packet or the ACK.
+  TimePoint congestion_probe_time_ = kImmediately;  // The earliest for the next one.
   Duration local_queue_delay_{};
   Duration peer_queue_delay_{};
   AnswerDelay answer_delay_;
@@ -82,11 +84,11 @@ class SegmentSender {
   std::unique_ptr<OffsetRangeSet> unreported_ranges_;
   StreamRole role_;
   bool can_send_fec_;
-  bool is_group_congested_ = false;
-  std::uint8_t timeout_count_ = 0;    // Since the last progress.
-  std::uint8_t due_probe_count_ = 0;  // A loss probe and its copies.
-  bool is_copying_ = false;           // The buffer's lost ranges are those of a copy.
-  bool is_ack_late_ = false;          // All unreceived bytes allow a late acknowledgement.
+  std::uint8_t enlarged_packet_count_ = 0;  // Since the last congestion probe.
+  std::uint8_t timeout_count_ = 0;          // Since the last progress.
+  std::uint8_t due_probe_count_ = 0;        // A loss probe and its copies.
+  bool is_copying_ = false;                 // The buffer's lost ranges are those of a copy.
+  bool is_ack_late_ = false;                // All unreceived bytes allow a late acknowledgement.
   std::uint16_t fec_window_limit_ = kMaxFecWindow;
   FecEncoder fec_encoder_;
   MtuSearch mtu_;

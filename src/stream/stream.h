@@ -23,8 +23,9 @@ class Stream {
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
   LossEstimator& get_loss_estimator() { return sender_.get_loss_estimator(); }
   const LossEstimator& get_loss_estimator() const { return sender_.get_recovery().get_loss_estimator(); }
-  void set_group_congested(bool is_congested) { sender_.set_group_congested(is_congested); }
-  float take_congestion_evidence() { return sender_.take_congestion_evidence(); }
+  bool is_congested() const { return sender_.get_recovery().is_congested(); }
+  void set_congestion_reported(bool is_reported) { sender_.set_congestion_reported(is_reported); }
+  TrainLossFrame take_train_losses() { return sender_.take_train_losses(); }
   bool is_path_lossy() const { return sender_.get_budget(0s).is_path_lossy(); }
   // Those in flight that have new or lost bytes.
   std::size_t get_message_packet_count() const { return sender_.get_recovery().get_message_packet_count(); }

@@ -221,11 +221,28 @@ struct LossRateFrame {
   HST_WIRE_FIELDS(loss_rate)
 };
 
-using Frame = std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame,
-                           MtuProbeFrame, MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame,
-                           StorePositionFrame, CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame,
-                           ReadyFrame, VoteFrame, DatagramFrame, ReasonFrame, LogGroupFrame, StallFrame,
-                           ResumeFrame, QueueDelayFrame, FecFrame, LossRateFrame>;
+// Client to server: since the previous frame, this many trains of packets have lost only their first packet,
+// and this many only their last. The server pools them to detect congestion.
+struct TrainLossFrame {
+  static constexpr std::uint8_t kType = 26;
+  std::uint8_t first_lost_count = 0;
+  std::uint8_t last_lost_count = 0;
+  HST_WIRE_FIELDS(first_lost_count, last_lost_count)
+};
+
+// The loss of this path, or of all the sender's similar paths, grows with their rate. The receiver must send
+// no redundancy.
+struct CongestedFrame {
+  static constexpr std::uint8_t kType = 27;
+  HST_WIRE_FIELDS()
+};
+
+using Frame =
+    std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame, MtuProbeFrame,
+                 MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame, StorePositionFrame,
+                 CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame, ReadyFrame, VoteFrame, DatagramFrame,
+                 ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame, QueueDelayFrame, FecFrame,
+                 LossRateFrame, TrainLossFrame, CongestedFrame>;
 
 inline constexpr std::uint8_t kEndOfFrames = 0;
 

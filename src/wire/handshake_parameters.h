@@ -15,6 +15,7 @@ enum class Capability : std::uint32_t {
   kLossRate = 1 << 6,           // LossRateFrame.
   kStoreVersion3 = 1 << 7,      // The current peer and ReplicatedStore messages. A peer link requires it.
   kNoReplicatedStore = 1 << 8,  // Only on a peer link: the server ignores StoreMessages.
+  kCongestionReports = 1 << 9,  // TrainLossFrame and CongestedFrame.
 };
 
 struct Capabilities {
@@ -23,7 +24,7 @@ struct Capabilities {
 
   bool contains(Capability capability) const { return (bits & static_cast<std::uint32_t>(capability)) != 0; }
 };
-inline constexpr Capabilities kLocalCapabilities{0b11111111};
+inline constexpr Capabilities kLocalCapabilities{0b10'1111'1111};
 
 // What every owner of a connection knows about its client.
 struct ClientProperties {

@@ -89,8 +89,7 @@ TEST(CongestionDetectorTest, DetectsOnlyLossThatPrefersTheLastPacket) {
     int detection_count = 0;
     for (int index = 0; index < 10'000; ++index) {
       const bool is_last_lost = std::bernoulli_distribution(last_lost_probability)(random);
-      detection_count += detector.add_evidence(
-          {}, is_last_lost ? CongestionDetector::kLastLostEvidence : CongestionDetector::kFirstLostEvidence);
+      detection_count += detector.add_trains({}, {!is_last_lost, is_last_lost});
     }
     EXPECT_NEAR(detection_count, last_lost_probability > 0.5 ? 300 : 0,
                 last_lost_probability > 0.5 ? 100 : 0);
