@@ -292,24 +292,20 @@ bool Connection::should_report_loss_rate() const {
          stream_.is_path_lossy();
 }
 
-// Each received packet schedules one more connection, so the alerts cannot exceed a multiple of the traffic.
 void Connection::schedule_loss_alerts() {
   if (group_.profile.is_peer_link) return;
-  const std::uint8_t alert_number = group_.shared_loss.get_alert_number();
-  if (std::exchange(group_.swept_alert_number, alert_number) != alert_number) group_.alerted_route_count = 0;
-  Route& route = group_.alerted_route_count;
-  if (route == kRouteCount) return;
-  context_.schedule(handle_);  // It wakes the driver.
-  route = context_.scheduler.mark_ready_if_used(route) ? route + 1 : kRouteCount;
+  const std::optional<Route> route = group_.loss_alerts.poll_route(group_.shared_loss.get_alert_number(),
+                                                                   context_.scheduler.get_route_count());
+  if (!route || !context_.scheduler.has_timer(*route)) return;  // Every connection has a timer.
+  context_.schedule(handle_);                                   // It wakes the driver.
+  context_.scheduler.mark_ready(*route);
 }
 
+// A saturated node can afford neither the alerts nor the copies that they cause.
 bool Connection::poll_loss_alert() {
-  const std::uint8_t alert_number = group_.shared_loss.get_alert_number();
-  if (std::exchange(loss_alert_number_, alert_number) != alert_number && is_sending() &&
-      should_report_loss_rate())
-    due_loss_alert_count_ =
-        std::min(1 + stream_.get_repeat_schedule().first_copy_count, 1 + kMaxControlCopyCount);
-  return due_loss_alert_count_ > 0 && due_loss_alert_count_-- > 0;
+  const std::uint8_t sweep_number = group_.loss_alerts.get_sweep_number();
+  return std::exchange(loss_sweep_number_, sweep_number) != sweep_number && is_sending() &&
+         should_report_loss_rate() && stream_.get_copy_count(get_queue_delay()) > 1;
 }
 
 void Connection::receive_packet(const Packet& packet) {

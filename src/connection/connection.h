@@ -195,8 +195,7 @@ class Connection : public HandoffHost {
   bool is_reply_due_ = false;
   bool is_peer_congested_ = false;
   std::uint8_t pooled_loss_count_ = 0;
-  std::uint8_t loss_alert_number_ = group_.shared_loss.get_alert_number();
-  std::uint8_t due_loss_alert_count_ = 0;
+  std::uint8_t loss_sweep_number_ = group_.loss_alerts.get_sweep_number();
   std::uint32_t queued_ownership_event_count_ = 0;
   std::uint32_t awaited_capacity_ = 0;  // The key in EndpointContext::capacity_waiters.
   ReadinessTracker readiness_;

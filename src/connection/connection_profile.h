@@ -1,6 +1,7 @@
 #pragma once
 
 #include "base/vector_queue.h"
+#include "connection/loss_alert_sweep.h"
 #include "hst/events.h"
 #include "loss_recovery/shared_loss.h"
 #include "stream/offset_buffer.h"
@@ -30,9 +31,7 @@ struct ConnectionGroup {
   BufferBudget budget;
   VectorQueue<Event> events;
   SharedLoss shared_loss;
-  // The routes before `alerted_route_count` have been scheduled for the alert `swept_alert_number`.
-  std::uint8_t swept_alert_number = 0;
-  Route alerted_route_count = kRouteCount;
+  LossAlertSweep loss_alerts;
 };
 
 }  // namespace hst::core

@@ -19,12 +19,8 @@ class Scheduler {
     if (!entry.is_urgent || std::ssize(ready_) <= kMaxUrgentIndex) return ready_.push_back(route);
     ready_.insert(ready_.begin() + kMaxUrgentIndex, route);
   }
-  // Marks `route` if it has a timer, and thus a connection. Returns false if it is beyond the last route.
-  bool mark_ready_if_used(Route route) {
-    if (route >= entries_.size()) return false;
-    if (entries_[route].deadline != kNever) mark_ready(route);
-    return true;
-  }
+  std::size_t get_route_count() const { return entries_.size(); }
+  bool has_timer(Route route) const { return entries_[route].deadline != kNever; }
   // An urgent route overtakes a long queue.
   void set_urgent(Route route, bool is_urgent) { entries_[route].is_urgent = is_urgent; }
   void prefetch_route(Route route) const { prefetch_memory(&entries_[route], sizeof(Entry)); }

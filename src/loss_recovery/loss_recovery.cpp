@@ -70,7 +70,7 @@ void LossRecovery::add_rtt_sample(TimePoint now, Duration sample) {
   if (rtt_floor_ == Duration::max()) rtt_floor_ = rtt_.get_minimum() - drift;
   rtt_.add_sample(sample);
   rtt_floor_ = std::min(rtt_floor_, rtt_.get_latest() - drift);
-  queue_delay_ = std::max<Duration>(rtt_.get_smoothed() - (rtt_floor_ + drift), 0s);
+  base_rtt_ = rtt_floor_ + drift;
 }
 
 void LossRecovery::add_to_train(TimePoint now, TrainPosition position, bool is_lost) {

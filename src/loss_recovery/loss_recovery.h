@@ -52,8 +52,12 @@ class LossRecovery {
   bool allows_redundancy() const { return !is_congested_ && !is_congestion_reported_; }
   // Those since the previous call.
   TrainLossFrame take_train_losses() { return std::exchange(train_losses_, {}); }
-  // The part of the smoothed RTT that exceeds the recent minimum.
-  Duration get_queue_delay() const { return queue_delay_; }
+  // The recent minimum of the RTT.
+  Duration get_base_rtt() const { return std::min(base_rtt_, rtt_.get_smoothed()); }
+  // The RTT's excess over it. A quiet path's smoothed RTT follows a queue too slowly by itself.
+  Duration get_queue_delay() const {
+    return std::max(rtt_.get_smoothed() - get_base_rtt(), (rtt_.get_latest() - get_base_rtt()) / 4);
+  }
   // The start for the next epoch's path, which has the round-trip time `rtt` and shares the client's link.
   PathEstimate estimate_path(Duration rtt) const;
 
@@ -92,7 +96,7 @@ class LossRecovery {
   LossEstimator loss_estimator_;
   TimePoint last_send_time_ = kImmediately;
   Duration rtt_floor_ = Duration::max();  // The minimum of each RTT sample less the drift until its time.
-  Duration queue_delay_{};
+  Duration base_rtt_ = Duration::max();
   [[no_unique_address]] CongestionDetector congestion_detector_;  // The next members use its padding.
   TrainLossFrame train_losses_;
   std::uint16_t train_first_size_ = 0;  // Of the train that is being sent.

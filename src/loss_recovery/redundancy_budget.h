@@ -22,6 +22,7 @@ class RedundancyBudget {
     Duration base_rtt{};     // Without queues.
     Duration queue_delay{};  // At both ends or in the network.
     double message_rate = kBusyMessageRate;
+    bool carries_batches = false;  // A lost packet delays many messages.
   };
 
   explicit RedundancyBudget(const Conditions& conditions)
@@ -29,8 +30,11 @@ class RedundancyBudget {
         expected_delay_(loss_rate_ * (conditions.base_rtt + kRetransmissionMargin)) {
     // A packet that joins a queue delays the others by about as much as it waits itself. Quiet senders add
     // little to a queue, and have no next message that would repair a loss.
-    const double load_share = std::clamp(conditions.message_rate / kBusyMessageRate, 1.0 / 16, 1.0);
-    packet_price_ = kPacketCost + load_share * conditions.queue_delay;
+    const double load_share = std::clamp(conditions.message_rate / kBusyMessageRate, kMinPriceShare, 1.0);
+    const double saturation = std::min(1.0 * conditions.queue_delay / kSaturatedQueueDelay, 1.0);
+    const double price_share =
+        std::max(conditions.carries_batches ? kBatchPriceShare : load_share, saturation);
+    packet_price_ = kPacketCost + price_share * conditions.queue_delay;
     const auto busy_count =
         std::clamp<Duration::rep>(conditions.base_rtt / kRttPerCopy, 1, kMaxBusyCopyCount);
     max_copy_count_ =
@@ -72,6 +76,11 @@ class RedundancyBudget {
   static constexpr double kMinFecLossRate = 0.0003;
   // About the CPU time of sending a packet and waking its receiver.
   static constexpr Duration kPacketCost = 50us;
+  // The shares of the queue delay that the quietest sender pays, and one whose packets carry batches.
+  static constexpr double kMinPriceShare = 1.0 / 16;
+  static constexpr double kBatchPriceShare = 1.0 / 4;
+  // Such a queue is saturated, so every sender pays all of it.
+  static constexpr Duration kSaturatedQueueDelay = 160ms;
   // How much longer than a round trip a retransmission takes.
   static constexpr Duration kRetransmissionMargin = 3ms;
   // On a short path, retransmissions remove the tail with fewer packets than further copies would.

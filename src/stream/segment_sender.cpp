@@ -54,7 +54,9 @@ SegmentSender::SegmentSender(StreamRole role, const PathEstimate& estimate, std:
 
 void SegmentSender::handle_feedback(TimePoint now, const Packet& packet, SendBuffer& buffer) {
   const auto* queue = packet.find_frame<QueueDelayFrame>();
-  peer_queue_delay_ = queue == nullptr ? 0s : std::min<Duration>(queue->delay, 1s);
+  // The delay in PREPARE is the target's, which orders do not meet yet.
+  if (packet.find_frame<PrepareFrame>() == nullptr)
+    peer_queue_delay_ = queue == nullptr ? 0s : std::min<Duration>(queue->delay, 1s);
   recovery_.set_peer_overloaded(peer_queue_delay_ > 0s);
   bool has_progress = false;
   if (const auto& acknowledgement = packet.header.acknowledgement) {
@@ -162,20 +164,17 @@ Duration SegmentSender::estimate_peer_delay(TimePoint now) const {
 RedundancyBudget SegmentSender::get_budget(Duration queue_delay, bool has_timed_out) const {
   // Wake-ups and batches add this much to an RTT without any queue.
   constexpr Duration kToleratedJitter = 2ms;
-  // A link's packet has a batch of about this many messages, which its loss would all delay.
-  constexpr int kLinkBatchSize = 16;
   if (!recovery_.allows_redundancy()) return RedundancyBudget({});
-  RedundancyBudget::Conditions conditions{
-      .loss_rate = std::max(recovery_.get_loss_estimator().get_rate(),
-                            has_timed_out ? RedundancyBudget::kSuspectedLossRate : 0),
-      .base_rtt = recovery_.get_rtt().get_smoothed() - recovery_.get_queue_delay(),
-      .queue_delay = std::max(queue_delay, recovery_.get_queue_delay() - kToleratedJitter)};
-  if (role_ == StreamRole::kPeerLink) {
-    conditions.queue_delay /= kLinkBatchSize;
-  } else {
-    conditions.message_rate = message_rate_.get_rate();
-  }
-  return RedundancyBudget(conditions);
+  const bool is_link = role_ == StreamRole::kPeerLink;
+  // After a timeout, a quiet sender's knowledge of the queue may be stale, so it pays the full price.
+  const bool counts_as_busy = is_link || has_timed_out || timeout_count_ > 0;
+  const double min_loss_rate = has_timed_out ? RedundancyBudget::kSuspectedLossRate : 0;
+  return RedundancyBudget(
+      {.loss_rate = std::max(recovery_.get_loss_estimator().get_rate(), min_loss_rate),
+       .base_rtt = recovery_.get_base_rtt(),
+       .queue_delay = std::max(queue_delay, recovery_.get_queue_delay() - kToleratedJitter),
+       .message_rate = counts_as_busy ? RedundancyBudget::kBusyMessageRate : message_rate_.get_rate(),
+       .carries_batches = is_link});
 }
 
 // Redundancy inside other packets forms no trains, so a few of them get a copy of the same size.
@@ -320,7 +319,8 @@ void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is
 
   update_fec_window_limit(range, buffer);
   buffer.mark_sent(range);
-  if (is_enlarged && copies_.is_empty() && budget.is_loss_heavy())
+  // A saturated host pays for packets, and hardly for their bytes.
+  if (is_enlarged && copies_.is_empty() && budget.is_loss_heavy() && local_queue_delay_ + peer_delay == 0s)
     schedule_congestion_probe(now, packet.frames.get_size() + range.get_size(), buffer);
   recovery_.handle_sent(now,
                         {.number = packet.header.number,

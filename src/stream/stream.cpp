@@ -78,6 +78,10 @@ bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order
   } else if (!packet.data.empty() && needs_early_history(sender_.get_recovery())) {
     receive_buffer_.keep_history();
   }
+  if (packet.find_frame<PrepareFrame>() != nullptr) {
+    const auto* queue = packet.find_frame<QueueDelayFrame>();
+    set_handoff_queue_delay(queue == nullptr ? 0s : queue->delay);
+  }
   sender_.handle_feedback(now, packet, send_buffer_);
   if (packet.find_frame<PingFrame>()) window_repeat_count_ = std::max<std::uint8_t>(window_repeat_count_, 1);
   if (packet.find_frame<RangeQueryFrame>()) {

@@ -23,6 +23,7 @@ class Stream {
   Duration get_rtt() const { return sender_.get_recovery().get_rtt().get_smoothed(); }
   LossEstimator& get_loss_estimator() { return sender_.get_loss_estimator(); }
   const LossEstimator& get_loss_estimator() const { return sender_.get_recovery().get_loss_estimator(); }
+  int get_copy_count(Duration queue_delay) const { return sender_.get_budget(queue_delay).get_copy_count(); }
   bool is_congested() const { return sender_.get_recovery().is_congested(); }
   void set_congestion_reported(bool is_reported) { sender_.set_congestion_reported(is_reported); }
   TrainLossFrame take_train_losses() { return sender_.take_train_losses(); }

@@ -114,7 +114,8 @@ TEST(RedundancyBudgetTest, CopiesRiseWithLossAndFallWithQueueDelayAndMessageRate
       {"30%, far behind", {0.3, 30ms, 100ms}, 0, true},
       {"30%, quiet", {0.3, 30ms, 0ms, 1}, 5, false},
       {"30%, quiet, overloaded", {0.3, 30ms, 6ms, 1}, 3, true},
-      {"30%, quiet, far behind", {0.3, 30ms, 200ms, 1}, 0, true},
+      {"30% between servers, overloaded", {0.3, 300us, 6ms, 100, true}, 0, true},
+      {"30%, quiet, far behind", {0.3, 30ms, 50ms, 1}, 0, true},
       {"outage", {1, 30ms}, 3, true},
   };
   for (const TestCase& test_case : test_cases) {
