@@ -18,6 +18,9 @@ in one of three formats, and combined both at its start by about ten rules. On s
 A node that knows nothing of a key does not vote on it. The latest timestamp wins, and then the majority of the nodes that know the key. Where nothing shows a removal, the entry stays:
 a revocation or a drain mark that returns is visible and takes one command, and a lost one is silent.
 
+At first every node sent its view. With 20 nodes and 100,000 entries on three cores, the controller's peak was 359 MB and `hst up` took 20 s, which extrapolates to 9 GB for 640 nodes.
+Nodes now present a digest, and the controller asks one node for each: 103 MB and 11 s, in one run each.
+
 ## Checks
 
 - The reader of a view and a file is 20 lines, where the old code kept state between reads. Before that code was deleted, both ran on 300,000 random states (commands, absences, older copies of the file and edits), and gave the same directory in all.
@@ -27,7 +30,7 @@ a revocation or a drain mark that returns is visible and takes one command, and 
 
 ## Limits
 
-- A node's view travels as one message, so 640 nodes with 100,000 entries each would need gigabytes in the controller. Send digests first if such a cluster exists.
+- A view travels as one message of at most 64 MiB, and each distinct view is sent once.
 - A node that was declared lost adds only its revocations when it returns.
 - The first design refused such a node for good if the store and all other disks were empty, because the new cluster had another ID. A cluster that is created without some nodes now gets its ID when all have registered.
 - A node reads its old view before its log shows whose directory it is. A directory of e07677a or earlier has no `owner-*` file, so another cluster's entries can be imported from it before the node refuses to start.

@@ -84,7 +84,7 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
     client_config.subscription.process = {config_.node->name, std::move(saved.incarnations),
                                           std::string{get_program_version()}};
     if (saved.view.records.empty() && config_.read_released_directory)
-      client_config.subscription.released_directory = config_.read_released_directory();
+      client_config.released_view = config_.read_released_directory();
     client_config.view = std::move(saved.view);
     client_config.update_callback = [this](controller::RecordMap changes) {
       view_saver_->add_update(std::move(changes), client_->get_view().version);

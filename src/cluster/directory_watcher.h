@@ -18,7 +18,7 @@ class DirectoryWatcher {
     std::shared_ptr<const Credentials> credentials;
     // For a node, its entry in the cluster file. Its view is then saved in its log_directory.
     const ClusterNode* node = nullptr;
-    // Runs if that view is empty. See controller::Subscribe::released_directory.
+    // Runs if that view is empty. See controller::Subscribe::released_digest.
     std::function<ImportedEntries()> read_released_directory;
     // A tool gets the members, their drain marks, the revoked keys, and the entries of this account.
     std::string account;

@@ -88,6 +88,7 @@ void Controller::reset_link(ClientLink& link) {
   if (term_) {
     const ConnectionHandle handle = link.channel.get_handle();
     term_->publisher.remove_link(link);
+    term_->released_views.cancel_request(link);
     term_->waiting_handles.erase(handle);
     std::erase_if(term_->commands, [&](const QueuedCommand& command) { return command.handle == handle; });
     if (term_->upload && term_->upload->handle == handle) term_->upload.reset();
@@ -146,6 +147,10 @@ void Controller::handle_message(ClientLink& link, Message message) {
                         },
                         [&](const ConfirmVersion& confirmation) {
                           term_->publisher.handle_confirmation(link, confirmation);
+                        },
+                        [&](ReleasedView& view) {
+                          term_->released_views.add_view(link, std::move(view.entries));
+                          term_->has_new_input = true;
                         },
                         [&](Command& command) { handle_command(link, std::move(command)); },
                         [](const auto&) { throw_invalid_input("only a controller may send this message"); }},
@@ -283,16 +288,32 @@ void Controller::merge_upload() {
   term_keeper_.commit_changes([this] { finish_batch({.has_revocations = true}); });
 }
 
+bool Controller::request_released_views() {
+  const Witnesses witnesses = list_witnesses();
+  bool is_complete = true;
+  for (const ConnectionHandle handle : term_->waiting_handles) {
+    ClientLink& link = links_.at(handle);
+    const auto witness = witnesses.find(link.get_node_name());
+    if (witness != witnesses.end() && witness->second == &link.subscription)
+      is_complete &= term_->released_views.request_view(link);
+  }
+  return is_complete;
+}
+
 void Controller::create_cluster() {
+  std::vector<const ImportedEntries*> views;
+  for (const auto& [name, subscription] : list_witnesses())
+    views.push_back(&term_->released_views.get_view(*subscription));
   const DirectoryChange entries = merge_released_directories(
       config_.read_released_store ? config_.read_released_store() : ImportedStore{}, config_.initial_nodes,
-      list_witnesses());
+      views);
   log_info("cluster created", {{"node_count", config_.initial_nodes.size()},
                                {"drain_mark_count", entries.drain_marks.size()},
                                {"override_count", entries.overrides.size()},
                                {"revocation_count", entries.revocations.size()}});
   for (const ConnectionHandle handle : term_->waiting_handles)
-    links_.at(handle).subscription.released_directory.clear();
+    links_.at(handle).subscription.released_digest = 0;
+  term_->released_views = {};
   if (term_->lost_nodes.empty()) stage_cluster_id();
   for (const Request& request :
        {Request{PublishNodes{config_.initial_nodes}}, Request{ChangeDirectory{entries}}}) {
@@ -317,8 +338,9 @@ void Controller::continue_creation(Batch& batch) {
     const auto witness = witnesses.find(member.name);
     is_complete &= witness != witnesses.end();
     if (witness == witnesses.end()) continue;
-    DirectoryChange change{.revocations =
-                               merge_imported_views({}, {&witness->second->released_directory}).revocations};
+    DirectoryChange change{
+        .revocations =
+            merge_imported_views({}, {&term_->released_views.get_view(*witness->second)}).revocations};
     std::erase_if(change.revocations, [&](const auto& entry) {
       return view.records.contains(make_key(kRevocationPrefix, entry.first));
     });
@@ -349,6 +371,8 @@ std::optional<Refusal> Controller::stage_request(const Request& request) {
 void Controller::start_batch() {
   if (term_->upload && term_->upload->is_complete) return merge_upload();
   if (detect_rollback()) return;
+  const bool is_created = !term_->state.get_view().get_value(kClusterKey).empty();
+  if (!is_created && !request_released_views()) return;
   if (!is_active()) {
     if (!list_absent_witnesses().empty()) return;
     term_->is_active = true;
@@ -357,7 +381,7 @@ void Controller::start_batch() {
   }
 
   Batch batch;
-  if (term_->state.get_view().get_value(kClusterKey).empty()) continue_creation(batch);
+  if (!is_created) continue_creation(batch);
   std::erase_if(term_->waiting_handles, [&](ConnectionHandle handle) {
     const Subscribe& subscription = links_.at(handle).subscription;
     if (!subscription.process.name.empty() && stage_request(subscription.process)) return false;

@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/publisher.h"
+#include "controller/released_views.h"
 #include "controller/term_keeper.h"
 #include "controller/witnesses.h"
 #include "hst/server.h"
@@ -69,6 +70,7 @@ class Controller {
     std::vector<QueuedCommand> commands;
     std::optional<Upload> upload;
     std::vector<std::string> lost_nodes;
+    ReleasedViews released_views;
   };
 
   std::uint64_t generate_id();
@@ -92,6 +94,8 @@ class Controller {
   // Returns whether a waiting node has commits that the store lacks. Its upload then is in progress.
   bool detect_rollback();
   void merge_upload();
+  // Returns whether the released view of each witness is present.
+  bool request_released_views();
   void create_cluster();
   void stage_cluster_id();
   // For a cluster that was created without some nodes.

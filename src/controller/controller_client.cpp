@@ -20,6 +20,7 @@ ControllerClient::ControllerClient(ControllerClientConfig config, Endpoint& endp
       timers_(timers),
       request_(std::move(config.subscription)),
       view_(std::move(config.view)),
+      released_view_(std::move(config.released_view)),
       update_callback_(std::move(config.update_callback)) {
   for (ControllerAddress& target : config.controllers) links_.push_back({std::move(target)});
   for (Link& link : links_) open_link(link);
@@ -101,6 +102,7 @@ void ControllerClient::update_subscription() {
   ++request_.id;
   request_.version = view_.version;
   request_.cluster_id = view_.get_value(kClusterKey);
+  request_.released_digest = compute_entries_digest(released_view_);
   link.channel->send_message(request_);
   for (auto& [id, command] : commands_) command.is_sent = false;
   send_commands();
@@ -117,6 +119,10 @@ void ControllerClient::handle_message(Link& link, Message message) {
                         },
                         [&](const RequestPage& request) {
                           if (request.subscription_id == request_.id) upload_page();
+                        },
+                        [&](const RequestReleasedView& request) {
+                          if (request.subscription_id == request_.id)
+                            link.channel->send_message(ReleasedView{released_view_});
                         },
                         [&](AnnounceDelay& delay) { subscription_.delay = std::move(delay.reason); },
                         [&](const CommandResult& result) { deliver_result(result); },
@@ -138,7 +144,7 @@ void ControllerClient::handle_page(RecordPage page) {
   page.records = std::exchange(subscription_.received_records, {});
   for (const auto& [key, record] : page.records) view_.records.insert_or_assign(key, record);
   view_.version = page.version;
-  request_.released_directory.clear();
+  released_view_.clear();
   rejection_.clear();
   subscription_.is_fresh = true;
   subscription_.delay.clear();

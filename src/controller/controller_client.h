@@ -12,10 +12,11 @@ struct ControllerAddress {
 
 struct ControllerClientConfig {
   std::vector<ControllerAddress> controllers;
-  Subscribe subscription;  // The client sets `id`, `version` and `cluster_id`.
+  Subscribe subscription;  // The client sets `id`, `version`, `cluster_id` and `released_digest`.
   View view;               // The one that a node has saved.
   // Runs when the view has advanced, with the changed records. The first call follows a fresh read.
   std::function<void(RecordMap changes)> update_callback;
+  ImportedEntries released_view;  // See Subscribe::released_digest.
 };
 
 // Keeps a view current and issues commands, without I/O. It has a link to every controller, so a takeover
@@ -93,6 +94,7 @@ class ControllerClient {
   server::TimerQueue& timers_;
   Subscribe request_;
   View view_;
+  ImportedEntries released_view_;
   const std::function<void(RecordMap)> update_callback_;
   std::vector<Link> links_;
   Subscription subscription_;

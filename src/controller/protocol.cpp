@@ -31,9 +31,9 @@ namespace {
 // In the order of the variants' alternatives.
 constexpr std::string_view kRequestTypes[] = {"change_directory", "publish_nodes", "register_process",
                                               "rebuild_store"};
-constexpr std::string_view kMessageTypes[] = {"subscribe",       "request_page",  "record_page",
-                                              "confirm_version", "command",       "announce_term",
-                                              "announce_delay",  "command_result"};
+constexpr std::string_view kMessageTypes[] = {
+    "subscribe",     "request_page",   "record_page",    "confirm_version",       "command",
+    "announce_term", "announce_delay", "command_result", "request_released_view", "released_view"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<Request>);
 static_assert(std::size(kMessageTypes) == std::variant_size_v<Message>);
 
@@ -70,7 +70,9 @@ void from_json(const nlohmann::json& value, Request& request) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Subscribe, id, version, cluster_id, prefixes, process,
-                                                released_directory)
+                                                released_digest)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RequestReleasedView, subscription_id)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReleasedView, entries)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RequestPage, subscription_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecordPage, subscription_id, records, is_last, version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ConfirmVersion, version, is_saved, affected_number)

@@ -27,8 +27,13 @@ struct Subscribe {
   std::string cluster_id;             // Empty without a view.
   std::vector<std::string> prefixes;  // Of the keys to send. A node gets all that it may read.
   RegisterProcess process;            // Only a node sets it. Its certificate must have that name.
-  // What a node without a view has read from the files of a release without a controller.
-  ImportedEntries released_directory;
+  // Of what a node without a view has read from the files of a release without a controller, or zero.
+  std::uint64_t released_digest = 0;
+};
+
+// Answers RequestReleasedView.
+struct ReleasedView {
+  ImportedEntries entries;
 };
 
 // Asks for the next RecordPage, in either direction. A controller sends it to rebuild its store.
@@ -69,6 +74,11 @@ struct AnnounceTerm {
   std::uint64_t term = 0;  // Zero for a standby.
 };
 
+// Asks for the entries of Subscribe::released_digest.
+struct RequestReleasedView {
+  std::uint64_t subscription_id = 0;
+};
+
 // Why a subscription has no answer yet.
 struct AnnounceDelay {
   std::string reason;
@@ -88,7 +98,7 @@ struct CommandResult {
 };
 
 using Message = std::variant<Subscribe, RequestPage, RecordPage, ConfirmVersion, Command, AnnounceTerm,
-                             AnnounceDelay, CommandResult>;
+                             AnnounceDelay, CommandResult, RequestReleasedView, ReleasedView>;
 
 // Lines exclude the newline. The decoder throws Error.
 std::string encode_request(const Request& request);

@@ -36,9 +36,7 @@ std::vector<std::string> list_awaited_nodes(const std::vector<ClusterNode>& memb
 
 DirectoryChange merge_released_directories(const ImportedStore& store,
                                            const std::vector<ClusterNode>& members,
-                                           const Witnesses& witnesses) {
-  std::vector<const ImportedEntries*> views;
-  for (const auto& [name, subscription] : witnesses) views.push_back(&subscription->released_directory);
+                                           const std::vector<const ImportedEntries*>& views) {
   DirectoryChange change = merge_imported_views(store, views);
 
   std::set<std::string> marks;

@@ -20,6 +20,6 @@ std::vector<std::string> list_awaited_nodes(const std::vector<ClusterNode>& memb
 // drops the drain marks and overrides that name none of `members`.
 DirectoryChange merge_released_directories(const ImportedStore& store,
                                            const std::vector<ClusterNode>& members,
-                                           const Witnesses& witnesses);
+                                           const std::vector<const ImportedEntries*>& views);
 
 }  // namespace hst::controller

@@ -1,5 +1,8 @@
 #include "migration/imported_entries.h"
 
+#define XXH_INLINE_ALL
+#include <xxhash.h>
+
 #include <nlohmann/json.hpp>
 
 namespace hst {
@@ -31,12 +34,23 @@ void from_json(const nlohmann::json& json, ImportedEntry& entry) {
   entry = {json.at(0).get<std::string>(), json.at(1).get<std::int64_t>()};
 }
 
+std::uint64_t compute_entries_digest(const ImportedEntries& entries) {
+  std::uint64_t digest = 0;
+  for (const auto& [key, entry] : entries) {
+    digest = XXH64(key.data(), key.size(), digest + static_cast<std::uint64_t>(entry.timestamp));
+    digest = XXH64(entry.value.data(), entry.value.size(), digest) | 1;
+  }
+  return digest;
+}
+
 DirectoryChange merge_imported_views(const ImportedStore& store,
                                      const std::vector<const ImportedEntries*>& views) {
   std::map<std::string, EntryVotes> votes;
-  for (const ImportedEntries* view : views) {
+  std::map<const ImportedEntries*, std::size_t> node_counts;
+  for (const ImportedEntries* view : views) ++node_counts[view];
+  for (const auto& [view, node_count] : node_counts) {
     for (const auto& [key, entry] : *view) {
-      if (!store.is_from_etcd || key.starts_with(kImportedRevocationPrefix)) ++votes[key][entry];
+      if (!store.is_from_etcd || key.starts_with(kImportedRevocationPrefix)) votes[key][entry] += node_count;
     }
   }
   for (const auto& [key, entry] : store.entries) {

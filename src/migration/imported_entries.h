@@ -24,6 +24,9 @@ void from_json(const nlohmann::json& json, ImportedEntry& entry);
 
 using ImportedEntries = std::map<std::string, ImportedEntry>;
 
+// Zero for no entries.
+std::uint64_t compute_entries_digest(const ImportedEntries& entries);
+
 // The directory file or etcd, as the controller's machine sees it.
 struct ImportedStore {
   ImportedEntries entries;
@@ -32,6 +35,7 @@ struct ImportedStore {
 };
 
 // Returns the entries to record, given the views of all nodes. A view that lacks a key does not vote on it.
+// Nodes with equal views may share a pointer, which is then read once.
 // - A revocation is kept, unless it is an account's and an unrevoke is known to follow it.
 // - etcd decides on drain marks and overrides. Without it, the latest command does, and then the majority.
 // - Each view includes its machine's directory file, so that of `store` counts only for the remaining keys.
