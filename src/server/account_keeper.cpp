@@ -475,6 +475,8 @@ void AccountKeeper::queue_check(Accounts::iterator entry, Duration delay) {
 }
 
 void AccountKeeper::run_due_checks() {
+  // The members adopt the accounts after the seal. If the whole cluster stops, offers would link all nodes.
+  if (is_stopped_ || drainer_.is_stop_immediate()) return;
   for (int count = 0; count < kMaxAccountChecksPerIteration && !checks_.empty() &&
                       checks_.begin()->first <= context_.get_time();
        ++count) {

@@ -38,6 +38,7 @@ void Drainer::end_drain() {
 
 void Drainer::start_shutdown(bool moves_connections) {
   moves_connections_ &= moves_connections;
+  is_stop_immediate_ |= !moves_connections;
   start_drain({});
   cause_ = Cause::kShutdown;
 }

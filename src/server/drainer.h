@@ -24,6 +24,7 @@ class Drainer {
 
   bool is_draining() const { return operation_ != nullptr; }
   bool is_shutting_down() const { return cause_ == Cause::kShutdown; }
+  bool is_stop_immediate() const { return is_stop_immediate_; }
   bool accepts_logons() const { return !is_draining() || cause_ == Cause::kLowDiskSpace; }
   // Requires is_draining().
   const MoveOperation& get_operation() const { return *operation_; }
@@ -46,6 +47,7 @@ class Drainer {
   std::unique_ptr<MoveOperation> operation_;
   bool has_drain_mark_ = false;
   Cause cause_ = Cause::kRequest;  // Of the latest drain.
+  bool is_stop_immediate_ = false;
   bool moves_connections_ = context_.self.role == NodeRole::kGateway;
   std::vector<std::weak_ptr<MoveProgress>> counts_;
   std::shared_ptr<const MoveProgress> mark_count_;  // Awaits the request of the command that set the mark.
