@@ -15,6 +15,8 @@ idempotent, and its rows are not independent:
 The model `checkpoints` has one member with all four, and `state_transfer` has three members with elections. Neither is built. [model.md](../docs/internals/model.md) has the bounds and state counts, and
 `model/check.sh MODEL trace MutantNAME` prints each counterexample. With the rules below, a recovered table always equals that of the committed log.
 
+The exhaustive search has three entries. Four exceed 6 GiB, so I ran them once with Spin's hash compaction (`-DHC4 -w28`), which can miss states: no violation in 112 million.
+
 ## Rules for a pass
 
 A *pass* runs from the applied index B to the applied index E. An index counts the entries that an image includes.

@@ -34,8 +34,9 @@ The first block of a file is its header, twice, and never changes: magic, versio
 
 | Item | Fields | Effect |
 |---|---|---|
-| Use begin | Incarnation; the previous use, and its end if that is known; the lowest use that is still needed | The first batch of a use. A process syncs it ahead, before it ends the previous use |
+| Use begin | Incarnation; the previous use, and its end if that is known | The first batch of a use. A process syncs it ahead, before it ends the previous use |
 | Use end | The next use, or none after `close()` | |
+| Trim | The lowest use that is still needed | Each use repeats it. It is synced before a file is reused, or a torn first write there would look like the loss of a needed use |
 | Entry | Generation, index, term, position, kind, time, data | Replaces the entries from that index on |
 | Kept entry | The same | A committed entry from a file that is about to be reused. It replaces nothing |
 | Commit | Generation, end index | As now |
@@ -60,8 +61,8 @@ The first block of a file is its header, twice, and never changes: magic, versio
 Damage makes the open copies not intact, as now. It does not affect chunks.
 
 **Reuse.** A file is free once nothing in it is live: no entry from the lower of B and the open chunk's first index on, no image of the last complete or the running pass, and no latest vote or report.
-When fewer than two files are free, the node rewrites the oldest one's small items and entries, and starts a new pass for each log with images there. Images are never copied. If that frees less than
-seven eighths of what it writes in a cycle, it adds a file. A pass writes one byte for every eight bytes of entries, and at least one row with each batch or tick.
+When fewer than two files are free, the node rewrites the oldest one's small items and entries, and starts a new pass for each log with images there. Images are never copied. If that is more than
+an eighth of what it writes in one cycle through the files, it adds a file. A pass writes one byte for every eight bytes of entries, and at least one row with each batch or tick.
 
 ## Chunks
 
