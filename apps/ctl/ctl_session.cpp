@@ -261,8 +261,10 @@ int CtlSession::set_revocation(bool is_revoked) {
       std::ranges::count(own_identity.list_chain_fingerprints(), identity.key_fingerprint) > 0)
     throw_invalid_input("this command uses that certificate; replace operator.pem first");
   require_directory();
-  const DirectoryResult result = update_directory({.revocations = {{entry, is_revoked}}});
+  DirectoryResult result = update_directory({.revocations = {{entry, is_revoked}}});
   if (is_revoked && is_certificate) mark_certificate_users(identity, result);
+  // A revoked node gets no changes, but with one copy of its log it can still take an account's orders.
+  if (!is_certificate) std::ranges::copy(result.revoked_nodes, std::back_inserter(result.unconfirmed_nodes));
   print_count(format_, "revocation_count", result.revocation_count);
   if (result.unconfirmed_nodes.empty()) return finish_command();
   return finish_command(fmt::format(
@@ -281,7 +283,7 @@ void CtlSession::mark_certificate_users(const PeerIdentity& identity, const Dire
   if (change.drain_marks.empty()) return;
   update_directory(change);
   for (const auto& [name, is_marked] : change.drain_marks)
-    fmt::print(stderr, "{} has that certificate, and keeps a drain mark until \"undrain\"\n", name);
+    fmt::print(stderr, "{} has a revoked certificate, and keeps a drain mark until \"undrain\"\n", name);
 }
 
 int CtlSession::publish_members() {

@@ -56,6 +56,8 @@ struct ClusterNode {
   // kXdp raises the order rate of a saturated core. It is off because it needs privileges and an interface of
   // its own, and bypasses the firewall; select it where that core is the limit (journal/af-xdp.md).
   SocketType socket_type = SocketType::kUdp;
+  // The source of the links to the controllers. By default it is the wildcard with a free port.
+  std::optional<SocketAddress> controller_link_address;
 
   SocketAddress get_address(AddressKind kind) const;
   // The host name and port, if it has a name.

@@ -34,7 +34,13 @@ NetworkModel::NetworkModel(const scenario::Scenario& scenario,
   for (std::size_t index = 0; index < scenario.classes.size(); ++index)
     class_links_.push_back(create_link(index));
   for (const scenario::Event& event : scenario.events) {
-    if (const auto* cut = std::get_if<scenario::Cut>(&event.action)) cuts_.emplace_back(event.at, *cut);
+    if (const auto* cut = std::get_if<scenario::Cut>(&event.action)) {
+      scenario::Cut& merged = cuts_.emplace_back(event.at, *cut).second;
+      for (const std::size_t index : cut->from_controllers)
+        std::get<scenario::NodeSet>(merged.from).push_back(scenario.get_node_count() + index);
+      for (const std::size_t index : cut->to_controllers)
+        std::get<scenario::NodeSet>(merged.to).push_back(scenario.get_node_count() + index);
+    }
     if (const auto* clone = std::get_if<scenario::Clone>(&event.action)) {
       clones_.emplace_back(event.at, *clone);
       for (const NodeIndex node : clone->nodes)

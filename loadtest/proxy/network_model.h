@@ -21,11 +21,13 @@ struct RouteFromNode {
 
 class NetworkModel {
  public:
-  // `listen_addresses` has every node of the cluster, by NodeIndex. Processes that share `scenario.seed` pass
-  // different values of `random_stream`.
+  // `listen_addresses` has every node of the cluster, by NodeIndex, and then its controllers. Processes that
+  // share `scenario.seed` pass different values of `random_stream`.
   NetworkModel(const scenario::Scenario& scenario, const std::vector<SocketAddress>& listen_addresses,
                std::uint64_t random_stream);
 
+  // Attributes the datagrams from a further address to `node`.
+  void add_sender_address(const SocketAddress& address, NodeIndex node) { nodes_[address] = node; }
   // Sets scenario time 0. Without it, no event applies.
   void set_start_time(TimePoint start_time) { start_time_ = start_time; }
   // `size` is the size of the UDP payload.

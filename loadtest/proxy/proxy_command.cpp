@@ -50,7 +50,8 @@ std::vector<proxy::NodeAddresses> list_nodes(const ProxyOptions& options,
   const ClusterConfig cluster = load_cluster_file(options.cluster_path);
   std::set<std::string> selected_names;
   for (const std::string& name : expand_node_ranges(options.node_ranges)) {
-    selected_names.insert(cluster.get_node(name).name);
+    const bool is_controller = std::ranges::count(cluster.controllers, name, &ClusterNode::name) > 0;
+    selected_names.insert(is_controller ? name : cluster.get_node(name).name);
   }
 
   std::vector<proxy::NodeAddresses> nodes;
@@ -68,11 +69,19 @@ std::vector<proxy::NodeAddresses> list_nodes(const ProxyOptions& options,
       throw_invalid_input("{} has no address for the proxy; give it a public or peer address other than {}",
                           node.name, to_string(address));
     }
-    nodes.push_back({address, node.public_address, node.peer_address, is_relayed});
+    nodes.push_back(
+        {address, node.public_address, node.peer_address, is_relayed, node.controller_link_address});
   };
   if (!options.scenario_path.empty()) {
     for (scenario::NodeIndex index = 0; index < scenario.get_node_count(); ++index) {
       add_node(cluster.get_node(scenario.get_node_name(index)));
+    }
+  }
+  if (scenario.has_controller_cut()) {
+    for (ClusterNode controller : cluster.controllers) {
+      controller.public_address = controller.listen_address;
+      controller.peer_address = controller.control_address;
+      add_node(controller);
     }
   }
   for (const ClusterNode& node : cluster.nodes) add_node(node);

@@ -35,6 +35,7 @@ Relay::Relay(EventLoop& loop, const scenario::Scenario& scenario, const std::vec
   }
   watch_socket(&sockets_.front(), std::bind_front(&Relay::relay_from_node, this));
   for (NodeIndex node = 0; node < nodes_.size(); ++node) {
+    if (const auto& address = nodes[node].controller_link_address) model_.add_sender_address(*address, node);
     watch_socket(nodes_[node].public_socket,
                  std::bind_front(&Relay::relay_to_node, this, node, Interface::kPublic));
     watch_socket(nodes_[node].peer_socket,

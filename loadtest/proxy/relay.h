@@ -12,6 +12,7 @@ struct NodeAddresses {
   SocketAddress public_address;
   SocketAddress peer_address;
   bool is_relayed = true;  // False if another proxy process serves the node.
+  std::optional<SocketAddress> controller_link_address;
 };
 
 struct RelayTotals {

@@ -50,6 +50,7 @@ void remove_results(const fs::path& output_directory) {
 std::vector<ClusterNode> make_clones(std::vector<ClusterNode> nodes) {
   for (ClusterNode& node : nodes) {
     node.listen_address = scenario::get_clone_address(node.listen_address);
+    if (auto& address = node.controller_link_address) address = scenario::get_clone_address(*address);
     node.log_directory += "-clone";
   }
   return nodes;

@@ -45,6 +45,7 @@ void assign_nodes(const Scenario& scenario, const std::vector<Host>& hosts,
             : make_cluster_node(NodeRole::kAdmission, index, allocate_address(host));
     if (has_terminal_proxy) node.public_address = allocate_address(host);
     if (has_server_proxy) node.peer_address = allocate_address(host);
+    if (scenario.has_controller_cut()) node.controller_link_address = allocate_address(host);
     plan.cluster_nodes.push_back(std::move(node));
     if (host == plan.host_index) plan.local_nodes.push_back(index);
   }
@@ -67,11 +68,13 @@ void assign_controllers(const Scenario& scenario, const std::vector<Host>& hosts
                         const AddressAllocator& allocate_address, HostPlan& plan) {
   const std::vector<std::size_t> server_hosts = select_hosts(hosts, &Host::has_servers);
   for (std::size_t index = 0; index < scenario.controller_count; ++index) {
-    const std::size_t host = server_hosts[index % server_hosts.size()];
+    const std::size_t host =
+        server_hosts[index % std::min<std::size_t>(server_hosts.size(), scenario.get_node_count())];
     ClusterNode& controller =
         plan.controllers.emplace_back(make_cluster_controller(index, allocate_address(host)));
     if (scenario.controller_count > 1)
       controller.peer_address = allocate_address(host);  // For its etcd member.
+    if (scenario.has_controller_cut()) controller.control_address = allocate_address(host);  // The proxy's.
     if (host == plan.host_index) plan.local_controllers.push_back(index);
   }
 }

@@ -118,6 +118,8 @@ class HostRun {
       std::string names;
       for (const NodeIndex node : plan.proxy_shards[shard])
         names += (names.empty() ? "" : ",") + config_.scenario.get_node_name(node);
+      for (const std::size_t index : shard == 0 ? plan.local_controllers : std::vector<std::size_t>{})
+        names += "," + plan.controllers[index].name;
       proxies_.start_shard(shard, {"--nodes", names});
     }
     require_within(kStartTimeout, "the start of the proxies", [&] { return proxies_.are_all_ready(); });

@@ -101,6 +101,9 @@ struct Cut {
   NodesOrClass to;
   Duration duration{};
   bool is_one_way = false;
+  // The controllers on each side, whose nodes may then be empty.
+  std::vector<std::size_t> from_controllers;
+  std::vector<std::size_t> to_controllers;
 };
 
 struct SetLink {

@@ -64,7 +64,7 @@ class EventParser {
     Action action = (this->*parse_action)();
     if (!controllers_.empty() && !std::holds_alternative<Kill>(action) &&
         !std::holds_alternative<Restart>(action) && !std::holds_alternative<Pause>(action)) {
-      table_.get("action").fail("only kill, restart and pause apply to a controller");
+      table_.get("action").fail("only kill, restart, pause and cut apply to a controller");
     }
     return {.at = at_,
             .action = std::move(action),
@@ -147,7 +147,14 @@ class EventParser {
   }
 
   Action parse_cut() {
-    Cut cut{parse_nodes_or_class("from"), parse_nodes_or_class("to"), parse_required_duration()};
+    Cut cut;
+    for (const auto& [key, side, controllers] : {std::tuple{"from", &cut.from, &cut.from_controllers},
+                                                 std::tuple{"to", &cut.to, &cut.to_controllers}}) {
+      *side = parse_nodes_or_class(key);
+      controllers->assign(controllers_.begin(), controllers_.end());
+      controllers_.clear();
+    }
+    cut.duration = parse_required_duration();
     parse_optional_key(table_, "one_way", cut.is_one_way, parse_bool);
     if (std::holds_alternative<ClassIndex>(cut.from) && std::holds_alternative<ClassIndex>(cut.to)) {
       table_.get("to").fail("two terminal classes have no link; \"from\" or \"to\" must name nodes");

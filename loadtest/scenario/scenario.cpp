@@ -5,6 +5,13 @@
 
 namespace hst::scenario {
 
+bool Scenario::has_controller_cut() const {
+  return std::ranges::any_of(events, [](const Event& event) {
+    const auto* cut = std::get_if<Cut>(&event.action);
+    return cut != nullptr && !(cut->from_controllers.empty() && cut->to_controllers.empty());
+  });
+}
+
 std::string Scenario::get_node_name(NodeIndex node) const {
   return is_gateway(node) ? "gateway-" + std::to_string(node - admission_count)
                           : "admission-" + std::to_string(node);

@@ -57,6 +57,7 @@ struct Scenario {
   std::vector<Expectation> expectations;
 
   std::uint32_t get_node_count() const { return admission_count + gateway_count; }
+  bool has_controller_cut() const;
   bool is_gateway(NodeIndex node) const { return node >= admission_count; }
   // "admission-0", "gateway-7".
   std::string get_node_name(NodeIndex node) const;

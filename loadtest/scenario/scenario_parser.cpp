@@ -74,7 +74,7 @@ std::vector<Event> parse_events(const TomlValue& tables, const Scenario& scenari
 std::string parse_class_name(const TomlValue& value, const Scenario& scenario) {
   std::string name = parse_name(value);
   if (has_node_prefix(name))
-    value.fail("the prefixes \"admission-\" and \"gateway-\" are reserved for nodes");
+    value.fail(R"(the prefixes "admission-", "gateway-" and "controller-" are reserved for nodes)");
   if (std::ranges::count(scenario.classes, name, &TerminalClass::name) > 0) {
     value.fail(fmt::format("another class is already named \"{}\"", name));
   }

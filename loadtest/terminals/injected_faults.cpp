@@ -47,7 +47,7 @@ void InjectedFaults::add_event(const scenario::Event& event) {
       if (nodes == nullptr) continue;
       if (class_index != nullptr)
         add_outages(*nodes, *class_index, cut.duration);
-      else
+      else if (!std::get<scenario::NodeSet>(*first).empty())  // A cut from controllers explains no failure.
         add_outages(*nodes, {}, cut.duration, Kind::kServerCut);
     }
   };

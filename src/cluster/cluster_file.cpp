@@ -79,6 +79,8 @@ ClusterNode read_node(const TomlValue& table, const Path& base_directory) {
   }
   if (const auto value = table.find("socket_type"))
     node.socket_type = static_cast<SocketType>(value->as_choice({"udp", "xdp"}));
+  if (const auto value = table.find("controller_link_address"))
+    node.controller_link_address = value->parse_with(parse_address);
   const auto failure_domain = table.find("failure_domain");
   node.failure_domain = failure_domain ? failure_domain->as_string() : "";
   node.log_directory =
@@ -196,6 +198,8 @@ std::string format_node(const ClusterNode& node) {
   }
   if (!node.failure_domain.empty())
     text += fmt::format("failure_domain = {}\n", quote_toml(node.failure_domain));
+  if (node.controller_link_address)
+    text += fmt::format("controller_link_address = \"{}\"\n", to_string(*node.controller_link_address));
   if (node.socket_type == SocketType::kXdp) text += "socket_type = \"xdp\"\n";
   if (node.weight != 1) text += fmt::format("weight = {}\n", node.weight);
   if (node.log_directory != get_default_log_directory(node.name)) {

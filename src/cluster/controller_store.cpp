@@ -21,9 +21,12 @@ EtcdSupervisorConfig configure_etcd_member(const ClusterConfig& cluster, const C
                               .identity_file = get_etcd_identity_path(cluster, controller.name)};
   config.peer_listen_address.port = controller.peer_address.port;
   for (const ClusterNode& member : cluster.controllers) {
-    const std::string url = "https://" + member.format_address(AddressKind::kControl);
-    config.members.push_back(
-        {member.name, url, fmt::format("{}:{}", url.substr(0, url.rfind(':')), member.peer_address.port)});
+    const std::string address = member.format_address(AddressKind::kControl);
+    const std::string listen_address = member.format_address(AddressKind::kListen);
+    // Both of a member's ports are those on which it listens.
+    const std::string host = "https://" + address.substr(0, address.rfind(':'));
+    config.members.push_back({member.name, host + listen_address.substr(listen_address.rfind(':')),
+                              fmt::format("{}:{}", host, member.peer_address.port)});
   }
   return config;
 }

@@ -47,6 +47,7 @@ void copy_local_settings(const ClusterNode& source, ClusterNode& member) {
   member.metrics_address = source.metrics_address;
   member.log_directory = source.log_directory;
   member.socket_type = source.socket_type;
+  member.controller_link_address = source.controller_link_address;
 }
 
 // It blocks, so only a process that does not serve yet calls it.
@@ -69,7 +70,10 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
       address_filter_(config_.node != nullptr ? MemberAddressFilter{*config_.node, cluster.nodes}
                                               : MemberAddressFilter{cluster.nodes}),
       endpoint_(controller::configure_endpoint({.credentials = config_.credentials}), read_clock()),
-      driver_(loop, endpoint_, make_client_socket_config(controllers_),
+      driver_(loop, endpoint_,
+              config_.node != nullptr && config_.node->controller_link_address
+                  ? SocketConfig{.bind_address = *config_.node->controller_link_address}
+                  : make_client_socket_config(controllers_),
               [this](const Event& event) { run_task([&] { client_->handle_event(event); }); }) {
   member_addresses_.update_nodes(published_members_);  // The cluster file's names are resolved already.
   controller_addresses_.update_nodes(controllers_);

@@ -31,7 +31,7 @@ Controller::Controller(ControllerConfig config, MetadataStore& store)
     : config_(std::move(config)),
       endpoint_(configure_endpoint(config_.endpoint), timers_.get_time()),
       term_keeper_({config_.controller_index, config_.controller_count, [this] { return generate_id(); },
-                    [this] { handle_term_change(); }},
+                    [this] { return server_link_count_ > 0; }, [this] { handle_term_change(); }},
                    store, timers_) {}
 
 // Zero means that there is no term or cluster.
@@ -68,6 +68,7 @@ void Controller::handle_event(const Event& event) {
   ClientLink& link = entry->second;
   if (std::holds_alternative<Closed>(event.details)) {
     reset_link(link);
+    if (link.identity.role == PeerRole::kServer) --server_link_count_;
     links_.erase(entry);
     return;
   }
@@ -80,6 +81,7 @@ void Controller::accept_link(ConnectionHandle handle, const PeerIdentity& identi
                              "this is a controller; it serves only nodes, operators and consumers"});
     return;
   }
+  if (identity.role == PeerRole::kServer) ++server_link_count_;
   ClientLink& link = links_.emplace(handle, ClientLink{{endpoint_, handle}, identity}).first->second;
   link.channel.send_message(AnnounceTerm{term_keeper_.get_term()});
 }

@@ -109,6 +109,7 @@ class Controller {
   server::TimerQueue timers_{config_.clock};
   Endpoint endpoint_;
   std::map<ConnectionHandle, ClientLink> links_;
+  std::size_t server_link_count_ = 0;
   TermKeeper term_keeper_;
   std::optional<Term> term_;
   std::string logged_delay_;

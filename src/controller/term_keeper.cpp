@@ -52,7 +52,8 @@ void TermKeeper::poll_head() {
     }
     const Duration timeout =
         takeover_factor_ * kTakeoverTimeout + static_cast<int>(config_.controller_index) * kPollInterval;
-    if (config_.controller_count == 1 || now - head_time_ >= timeout) return begin_term(head_);
+    if (config_.controller_count == 1 || (now - head_time_ >= timeout && config_.has_node_link()))
+      return begin_term(head_);
     poll_timer_.set_timeout(kPollInterval);
   });
 }
@@ -115,7 +116,7 @@ void TermKeeper::submit_commit(std::function<void()> callback) {
 }
 
 void TermKeeper::renew_term_if_due() {
-  if (config_.controller_count == 1) return;
+  if (config_.controller_count == 1 || !config_.has_node_link()) return;
   if (timers_.get_time() >= head_time_ + kRenewalInterval) return submit_commit([] {});
   renewal_timer_.set_deadline(head_time_ + kRenewalInterval);
 }

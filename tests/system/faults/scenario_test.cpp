@@ -128,6 +128,18 @@ TEST_F(FaultScenarioTest, ControllerFailures) {
   expect_reduced_pass("controller_failures", {{"order_rate = 4000", "order_rate = 400"}});
 }
 
+TEST_F(FaultScenarioTest, DrainOfANodeThatIsCutFromTheControllerWaitsAndOrdersDoNot) {
+  expect_pass(R"(duration = "5s"
+gateway_count = 4
+terminals = [{ name = "a", count = 40, order_rate = 200 }]
+events = [{ at = "0s", action = "cut", from = "controller-0", to = "gateway-0", duration = "3s" },
+          { at = "0.1s", action = "drain", nodes = "gateway-0", duration = "0.1s" }]
+[expect]
+connections.failed = 0
+drains.max_duration_s = { min = 2 }
+)");
+}
+
 TEST_F(FaultScenarioTest, SlowDisk) {
   expect_reduced_pass("slow_disk", {{"count = 1500, order_rate = 9000", "count = 300, order_rate = 900"},
                                     {"min = 400", "min = 80"}});

@@ -87,7 +87,7 @@ def test_revoked_intermediate_authority_revokes_its_certificates(cluster: Cluste
     revocation = ["--reply-timeout", "20s", "revoke", "--certificate", "credentials/issuer.pem"]
     assert cluster.run_hst("ctl", *revocation).wait_for_exit() == 2, "an operator revoked its own issuer"
     result = cluster.run_command("hst", "ctl", "--cluster", current_file, *revocation)
-    assert result.wait_for_exit() == 0 and "gateway-2 has that certificate" in result.errors, result.errors
+    assert result.wait_for_exit() == 0 and "gateway-2 has a revoked" in result.errors, result.errors
     assert query_status(cluster, revoked_file).wait_for_exit() == 1
     metric = b"hst_log_can_commit 0"
     assert wait_until(lambda: metric in (cluster.fetch_page("gateway-2", "/metrics") or b"")), "peers remain"

@@ -149,6 +149,24 @@ TEST_F(ControlPlaneTest, StandbyTakesOverWithinThreeSecondsAndTheDeposedControll
   EXPECT_TRUE(plane_->have_nodes_converged());
 }
 
+TEST_F(ControlPlaneTest, ControllerThatReachesOnlyItsStoreIsReplaced) {
+  start_cluster({.controller_count = 3});
+  const HostIndex isolated = plane_->find_active_controller()->get_index();
+  simulation_.get_network().cut_link(isolated, kAnyHost, 1h);
+  simulation_.get_network().cut_link(kAnyHost, isolated, 1h);
+  const CommandResult result = plane_->run_command(make_revocation("mallory"), 10s);
+  EXPECT_EQ(result.error, "");
+  EXPECT_THAT(result.unconfirmed_nodes, IsEmpty());
+}
+
+TEST_F(ControlPlaneTest, ControllersWithoutNodesStartNoTerms) {
+  start_cluster({.controller_count = 3});
+  for (Host* node : plane_->get_nodes()) node->kill_process();
+  const std::uint64_t term = plane_->get_store().read_head().head.term;
+  simulation_.run_for(10min);
+  EXPECT_LE(plane_->get_store().read_head().head.term, term + 1);
+}
+
 TEST_F(ControlPlaneTest, ControllersDoNotKeepDeposingEachOtherOnASlowStore) {
   start_cluster({.controller_count = 3});
   add_overrides(100'000);

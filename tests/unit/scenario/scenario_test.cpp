@@ -121,9 +121,9 @@ TEST(ScenarioTest, ParsesNodeEvents) {
 }
 
 TEST(ScenarioTest, ParsesLinkAndTerminalEvents) {
-  EXPECT_THAT(
-      load_action("action='cut', from='retail', to='gateway-0', duration='1s', one_way=true"),
-      VariantWith<Cut>(FieldsAre(VariantWith<ClassIndex>(0), VariantWith<NodeSet>(NodeSet{2}), 1s, true)));
+  EXPECT_THAT(load_action("action='cut', from='retail', to='gateway-0', duration='1s', one_way=true"),
+              VariantWith<Cut>(FieldsAre(VariantWith<ClassIndex>(0), VariantWith<NodeSet>(NodeSet{2}), 1s,
+                                         true, testing::IsEmpty(), testing::IsEmpty())));
   EXPECT_THAT(load_action("action='set_rate', class='retail', order_rate=9, duration='1s'"),
               VariantWith<SetRate>(FieldsAre(0, 9, 1s)));
   EXPECT_THAT(load_action("action='burst', class='retail', order_count=9, duration='1s', reply_count=4"),
