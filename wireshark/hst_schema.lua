@@ -53,7 +53,7 @@ return {
   peer_header = "ATTEMPT connection_id:id epoch",
   peer_messages = {
     "OFFER secret:secret client_route client_rtt_us buffered_size client_capabilities"
-      .. " resume_secret_hash:optional_secret application_protocol:text state_version",
+      .. " resume_secret_hash:optional_secret application_protocol:text state_version max_commit_lag_us",
     "ACCEPT target_route" .. TICKET .. GROUP .. " queue_delay_us",
     "REFUSE" .. REASON,
     "CHUNK direction:direction base_offset offset fin:boolean data:bytes forwarded:boolean",

@@ -40,6 +40,8 @@ struct HandoffTarget {
   std::string name;              // The name in the target's certificate; empty accepts any cluster server.
   SocketAddress peer_address;    // Where this server reaches the target.
   SocketAddress public_address;  // Where the client reaches the target.
+  // If positive, the target refuses with kOverloaded while a commit of its own has been waiting this long.
+  Duration max_commit_lag{};
 };
 
 enum class PeerLinkState : std::uint8_t { kClosed, kOpening, kOpen };

@@ -475,7 +475,7 @@ Status ServerConnection::check_handoff_start() const {
   return std::holds_alternative<Owning>(state_) && !is_exempt ? Status::kOk : Status::kInvalidState;
 }
 
-void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const SocketAddress& target_address) {
+void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const HandoffTarget& target) {
   last_epoch_ = get_next_attempt().epoch;
   const OfferMessage offer{
       .secret = channel_->derive_offer_secret(last_epoch_),
@@ -485,8 +485,9 @@ void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const Soc
       .client = {peer_capabilities_, resume_secret_hash_.get_value()},
       .application_protocol = context_.config.application_protocol,
       .state_version = context_.config.state_version,
+      .max_commit_lag = clamp_to_wire_range(target.max_commit_lag),
   };
-  state_ = std::make_unique<SourceHandoff>(*this, std::move(peer), last_epoch_, target_address,
+  state_ = std::make_unique<SourceHandoff>(*this, std::move(peer), last_epoch_, target.public_address,
                                            channel_->get_peer_address(), offer);
 }
 

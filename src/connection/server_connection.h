@@ -65,7 +65,7 @@ class ServerConnection final : public Connection {
   Status check_handoff_start() const;
   ConnectionEpoch get_next_attempt() const { return {id_, Epoch{last_epoch_.get_value() + 1}}; }
   // Requires that check_handoff_start() is kOk.
-  void start_handoff(std::unique_ptr<PeerSender> peer, const SocketAddress& target_address);
+  void start_handoff(std::unique_ptr<PeerSender> peer, const HandoffTarget& target);
   Status freeze(Epoch epoch, ByteView application_state);
   Status cancel_handoff();
   Status waive_client_confirmation();

@@ -201,8 +201,7 @@ Status Endpoint::start_handoff(ConnectionHandle handle, const HandoffTarget& tar
   return implementation_->call_server(handle, [&](ServerConnection& source) {
     if (const Status status = source.check_handoff_start(); status != Status::kOk) return status;
     source.start_handoff(
-        implementation_->get_peer_router().open_sender(target, source.get_next_attempt(), handle),
-        target.public_address);
+        implementation_->get_peer_router().open_sender(target, source.get_next_attempt(), handle), target);
     return Status::kOk;
   });
 }

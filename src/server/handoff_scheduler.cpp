@@ -17,6 +17,8 @@ constexpr Duration kMaxLinkWait = std::chrono::seconds{1};
 constexpr Duration kMaxDistantLinkWait = std::chrono::seconds{3};  // The same at a server RTT of 60 ms.
 // Each attempt freezes the connection until the target has rejected its state again.
 constexpr Duration kRejectedStateRetryDelay = std::chrono::seconds{1};
+// The activation and then every order would wait as long, while the next gateway is probably prompt.
+constexpr Duration kMaxTargetCommitLag = std::chrono::milliseconds{300};
 
 void run_callbacks(HandoffScheduler::Callbacks& callbacks, SessionHost& host, const MoveResult& result) {
   for (const HandoffScheduler::Callback& callback : std::exchange(callbacks, {})) callback(host, result);
@@ -239,6 +241,10 @@ void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, 
     return handshake_queue_.push_back(host.handle);
   }
   request.target = std::move(target);
+  // Later attempts take any target, because all may be that slow. So does a session that seeks its account.
+  if (request.attempt_count == 0 && request.cause != MoveCause::kAdmission &&
+      request.cause != MoveCause::kAccount)
+    request.target.max_commit_lag = kMaxTargetCommitLag;
   if (const Status status = context_.endpoint.start_handoff(host.handle, request.target);
       status != Status::kOk) {
     request.failure_reason = fmt::format("the handoff could not start: {}", to_string(status));

@@ -68,8 +68,9 @@ struct OfferMessage {
   ClientProperties client;
   std::string_view application_protocol;
   std::uint32_t state_version = 0;
+  Duration max_commit_lag{};  // As in HandoffTarget.
   HST_WIRE_FIELDS(secret, client_route, client_rtt, buffered_size, client, application_protocol,
-                  state_version)
+                  state_version, max_commit_lag)
 };
 
 struct AcceptMessage {

@@ -92,14 +92,45 @@ TEST_F(PacingTest, DrainWaitsForDelayedClientsAndDoesNotCatchUp) {
   EXPECT_LT(get_gateway(1).server->get_connection_count(), 560);
 }
 
-TEST_F(PacingTest, DrainStartsItsLastMoveWithinSixSecondsDespiteSilentClients) {
+TEST_F(PacingTest, DrainStartsItsLastMoveWithinFiveSecondsDespiteSilentClients) {
   start_cluster(2);
   log_on_to_first_gateway(900);
   int index = 0;
   for (TestTerminal& terminal : terminals_) terminal.is_cut_off = index++ % 2 == 0;
   get_gateway(0).server->start_drain();
-  run_for(6100ms);
+  run_for(5100ms);
   EXPECT_EQ(get_gateway(1).server->get_connection_count(), 450);
+}
+
+class LaggingTargetTest : public PacingTest {
+ protected:
+  // Drains the first gateway while the nodes with these indexes have waited 400 ms for a commit.
+  void drain_during_lag(std::initializer_list<std::size_t> lagging_indexes) {
+    is_replicated_ = true;
+    start_cluster(3);
+    log_on_to_first_gateway(20);
+    std::vector<TestTerminal*> traders;
+    for (const std::size_t index : lagging_indexes) traders.push_back(&log_on(choose_account(index)));
+    run_for(1s);
+    for (TestNode& node : nodes_) node.disk->set_sync_delay([] { return 700ms; });
+    for (TestTerminal* trader : traders) trader->write_text("add a\n");
+    run_for(400ms);
+    get_gateway(0).server->start_drain();
+  }
+};
+
+TEST_F(LaggingTargetTest, DrainAvoidsIt) {
+  drain_during_lag({1});
+  run_for(200ms);
+  for (TestNode& node : nodes_) node.disk->set_sync_delay([] { return 1ms; });
+  run_for(2s);
+  EXPECT_EQ(get_gateway(2).probe.activations.size(), 20);
+}
+
+TEST_F(LaggingTargetTest, DrainEndsIfAllTargetsLag) {
+  drain_during_lag({1, 2});
+  run_for(30s);
+  EXPECT_EQ(get_gateway(0).server->get_connection_count(), 0);
 }
 
 TEST_F(PacingTest, OfferOutlastsPrepareTimeoutWhileItsQueueAdvances) {
