@@ -24,9 +24,9 @@ struct DefaultPace {
 // of a handoff at 230 ms RTT and 30% loss.
 constexpr DefaultPace kBurstPace{.initial_count = 64, .min_rate = 1000, .max_seconds = 0.6};
 // Many nodes drain together, and share their targets, terminal machines and network. Of a drain's 10 s, the
-// last 4 s remain for the slowest handoff.
+// last 5 s remain for the slowest handoff.
 constexpr DefaultPace kDrainPace{
-    .initial_count = 8, .min_rate = 200, .max_seconds = 3, .max_postponement = std::chrono::seconds{3}};
+    .initial_count = 8, .min_rate = 200, .max_seconds = 3, .max_postponement = std::chrono::seconds{2}};
 
 using HandleGroup = absl::InlinedVector<ConnectionHandle, 2>;
 
