@@ -185,6 +185,9 @@ class LoadRun {
       host->set_cpu_costs(scale_cpu_costs(cpu_factors_[host->get_index()], config_.network_cost));
     add_machines(simulation_.get_servers(), config_.server_machine_count);
     add_machines(terminal_hosts_, config_.terminal_machine_count);
+    if (config_.slow_machine.stall_share == 0) return;
+    const std::array slow_hosts{get_gateways()[config_.gateway_count - 1]->get_index()};
+    simulation_.get_network().add_machine(slow_hosts, config_.slow_machine, random_.draw_bits());
   }
 
   void add_machines(const std::vector<Host*>& hosts, std::size_t machine_count) {
