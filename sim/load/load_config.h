@@ -47,7 +47,7 @@ struct LoadConfig {
   MachineConditions machine{.datagram_cost = 6us, .stall_share = 0.15};
   double machine_spread = 0.4;  // As `cpu_spread`, for each machine's `datagram_cost` and `stall_share`.
   // If its `stall_share` is set, the last gateway, which is drained first, has this machine to itself.
-  MachineConditions slow_machine{.datagram_cost = 10us, .max_stall = 256ms};
+  MachineConditions slow_machine;
 
   double steady_loss = 0;  // On the terminals' links, in every phase.
   double fault_loss = 0;   // On all links.
@@ -93,9 +93,10 @@ inline std::map<std::string, LoadConfig> list_load_cases() {
         .drained_share = 1,
         .tail_duration = 2s}},
       {"slow_machine",
-       {.slow_machine = {.datagram_cost = 10us, .stall_share = 0.7, .max_stall = 256ms},
+       {.gateway_count = 3,
+        .slow_machine = {.datagram_cost = 30us, .stall_share = 0.7, .max_stall = 64ms},
         .fault_loss = 0.3,
-        .drained_share = 0.2,
+        .drained_share = 0.34,
         .steady_duration = 10s,
         .rebalance_duration = 2s}},
       {"failover", {.failover_timeout = 100ms, .kill_delay = 1s, .fault_duration = 3s}},

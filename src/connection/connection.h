@@ -166,7 +166,8 @@ class Connection : public HandoffHost {
   }
   // A link's packets bypass the ingress queue.
   Duration get_queue_delay() const {
-    return (group_.profile.is_peer_link ? context_.scheduling_delay : context_.queue_delay) + input_delay_;
+    return (group_.profile.is_peer_link ? context_.scheduling_delay : context_.queue_delay) + input_delay_ +
+           (is_recorded_ ? context_.recorder.get_backlog_delay(context_.now) : 0s);
   }
   // A client's connections may lead anywhere, so it takes the prior from its server.
   bool shares_loss_estimate() const { return side_ == Side::kServer || group_.profile.is_peer_link; }

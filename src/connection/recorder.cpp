@@ -60,7 +60,10 @@ void Recorder::poll_commits(TimePoint now) {
   committed_position_ = store_->poll_committed_position();
   for (; !batches_.empty() && batches_.front().position <= committed_position_; batches_.pop_front()) {
     submitted_size_ -= batches_.front().size;
-    if (batches_.front().size > 0) --uncommitted_count_;
+    if (batches_.front().size > 0) {
+      --uncommitted_count_;
+      backlog_.add_commit(now, now - batches_.front().submit_time);
+    }
     committed_batch_ = BatchNumber{committed_batch_.get_value() + 1};
   }
   isolation_time_ = can_commit() ? kNever : std::min(isolation_time_, now);

@@ -3,6 +3,7 @@
 #include <deque>
 
 #include "connection/batch_pacer.h"
+#include "connection/commit_backlog.h"
 #include "hst/endpoint_config.h"
 #include "hst/replicated_store.h"
 
@@ -61,6 +62,9 @@ class Recorder {
   bool is_commit_overdue(TimePoint now) const {
     return get_wait_start_time() <= now - kMaxOrdinaryCommitTime;
   }
+  Duration get_backlog_delay(TimePoint now) const {
+    return batches_.empty() ? 0s : backlog_.get_delay(now, now - batches_.front().submit_time);
+  }
   std::uint64_t get_committed_position() const { return committed_position_; }
   // Null unless the store is replicated.
   ReplicatedStore* get_replicated_store() const { return replicated_store_; }
@@ -88,6 +92,7 @@ class Recorder {
   ReplicatedStore* const replicated_store_;
   const std::size_t max_uncommitted_size_;
   BatchPacer pacer_;
+  CommitBacklog backlog_;
   std::deque<Batch> batches_;          // Submitted and not committed, oldest first.
   std::size_t uncommitted_count_ = 0;  // Those of `batches_` that have records.
   std::deque<Hold> holds_;
