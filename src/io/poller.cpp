@@ -1,6 +1,7 @@
 #include "io/poller.h"
 
 #include <pthread.h>
+#include <sched.h>
 #include <sys/prctl.h>
 
 namespace hst::io {
@@ -58,6 +59,7 @@ int Poller::wait_for_events(epoll_event* events, Duration timeout) const {
     Duration elapsed{};
     for (; elapsed < std::min(timeout, busy_poll_duration_); elapsed = read_clock() - start_time) {
       if (const int ready_count = take_events()) return ready_count;
+      sched_yield();  // The threads that issue and complete a disk write may share this core.
     }
     timeout -= std::min(elapsed, timeout);
   }
