@@ -74,9 +74,11 @@ void add_options(CLI::App& app, LoadConfig& config, SweepOptions& sweep) {
   app.add_option("--machine-stalls", config.machine.stall_share, "Share of the time")
       ->check(CLI::Range(0.0, 0.5));
   app.add_option("--machine-spread", config.machine_spread, "Relative difference in both")->check(share);
-  app.add_option("--slow-machine-stalls", config.slow_machine.stall_share, "Of the last gateway's own machine")
+  app.add_option("--slow-machine-stalls", config.slow_machine.stall_share,
+                 "Of the last gateway's own machine")
       ->check(share);
-  add_duration_option(app, "--slow-machine-cost", config.slow_machine.datagram_cost, "Seconds for each datagram");
+  add_duration_option(app, "--slow-machine-cost", config.slow_machine.datagram_cost,
+                      "Seconds for each datagram");
   add_duration_option(app, "--slow-machine-stall", config.slow_machine.max_stall, "Seconds; the longest");
   app.add_option("--loss", config.fault_loss, "On all links, in the fault")->check(share);
   app.add_option("--steady-loss", config.steady_loss, "On the terminals' links")->check(share);
