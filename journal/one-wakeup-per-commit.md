@@ -82,7 +82,7 @@ A commit thus still wakes a kernel worker, and a second kernel thread for the fl
 
 | Hazard | Answer |
 |---|---|
-| A killed process releases its directory lock without waiting for an asynchronous write. The batch could land after the next process has recovered and answered a final offset | The write holds its file, and so the segment's lock. Recovery waits for that lock. The test holds such a lock itself; I did not reproduce the race with a real kill |
+| A killed process releases its directory lock without waiting for an asynchronous write. The batch could land after the next process has recovered and answered a final offset | The write holds its file, and so the segment's lock. Recovery waits for that lock. A trial with a real kill on a hanging device showed all of it: the process ended, the directory was free, one segment stayed locked, and the record appeared later. The test holds such a lock itself |
 | The check of the segment's name and its lock run on the loop | An open file pins its path in the kernel's cache. Only ext4, XFS and tmpfs qualify, because on NFS or FUSE both are requests. No test ran on XFS |
 | Closing and syncing files at a rotation, and large batches | The step asks for the thread, and the next durable write returns it to the loop |
 | A short write, `EAGAIN`, or no kernel worker (`ECANCELED`) | The thread repeats the batch. No test reaches this |
