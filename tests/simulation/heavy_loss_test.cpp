@@ -1,4 +1,6 @@
 // The delay and the cost of commits, handoffs and orders at 30% loss, in virtual time.
+#include <gtest/gtest-spi.h>
+
 #include <set>
 
 #include "sim/simulator/measurement.h"
@@ -29,17 +31,32 @@ std::vector<Duration> measure_order_latencies(Testbed& testbed, const Connection
   return latencies;
 }
 
-TEST(HeavyLossTest, CommitsOfDistantMembersNeedNoRetransmission) {
-  constexpr Duration kServerRtt = 20ms;
+constexpr Duration kServerRtt = 20ms;
+// One round trip, and one batch interval in each direction.
+constexpr Duration kMaxCommitLatency = 3 * kServerRtt;
+
+// The servers' RTT is `initial_rtt` for a second, and then kServerRtt.
+Duration measure_p99_commit_latency(Duration initial_rtt) {
   Testbed testbed({.server = {.store = StoreKind::kReplicated},
                    .access_link = {},
-                   .server_link = {.delay = kServerRtt / 2, .loss_probability = kLossProbability}});
+                   .server_link = {.delay = initial_rtt / 2, .loss_probability = kLossProbability}});
   const ConnectionHistory& history = testbed.establish_connection(make_order_workload(1'000'000, 500us));
-  testbed.run_for(2s);
+  testbed.run_for(1s);
+  testbed.get_network().get_server_link().delay = kServerRtt / 2;
+  testbed.run_for(1s);
   const Duration latency = compute_percentile(measure_order_latencies(testbed, history, 10'000), 99);
   fmt::print("p99 order latency {:.3f} s\n", to_seconds(latency));
-  // One round trip, and one batch interval in each direction.
-  EXPECT_LT(to_seconds(latency), to_seconds(3 * kServerRtt));
+  return latency;
+}
+
+TEST(HeavyLossTest, CommitsOfDistantMembersNeedNoRetransmission) {
+  EXPECT_LT(to_seconds(measure_p99_commit_latency(kServerRtt)), to_seconds(kMaxCommitLatency));
+}
+
+// The added delay stands for servers that wait for a core. The test fails once the defect is fixed.
+TEST(ExpectedFailureTest, CommitsNeedNoRetransmissionWhilePeerLinksBatch) {
+  const Duration latency = measure_p99_commit_latency(2 * LinkConditions{}.delay);
+  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_seconds(latency), to_seconds(kMaxCommitLatency)), "latency");
 }
 
 TEST(HeavyLossTest, CopiesOfHandoffMessagesShareTheirSends) {

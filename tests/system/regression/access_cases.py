@@ -7,7 +7,7 @@ import time
 
 from .cluster import CONTROLLER, Cluster
 from .process import Process, require_value, wait_until
-from .registry import register_case
+from .registry import register_case, register_expected_failure
 
 
 def copy_operator_files(cluster: Cluster, name: str) -> str:
@@ -68,6 +68,16 @@ def test_tools_of_another_operator_reject_revoked_node(cluster: Cluster) -> None
     assert "gateway-2 failed: the node's certificate is revoked" in status.output.decode() + status.errors
     feed = cluster.start_process("hst", "log", "--cluster", other_file, "--follow")
     assert wait_until(lambda: "certificate is revoked" in feed.errors, 45), feed.errors
+
+
+@register_expected_failure
+def test_ctl_rejects_revoked_node_without_a_controller(cluster: Cluster) -> None:
+    cluster.start_cluster()
+    cluster.check_ctl("revoke", "--certificate", "credentials/nodes/gateway-2.pem")
+    cluster.stop_controllers()
+    status = query_status(cluster, str(cluster.file))
+    require_value(b"gateway-0" in status.output, f"no node has answered: {status.errors}")
+    assert "gateway-2 failed: the node's certificate is revoked" in status.output.decode() + status.errors
 
 
 @register_case

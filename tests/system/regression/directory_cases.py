@@ -28,7 +28,7 @@ def test_older_store_restores_no_cleared_override(cluster: Cluster) -> None:
     cluster.back_up_disk(CONTROLLER)
     cluster.check_hst("ctl", "clear-override", "--all")
     restore_controller(cluster)
-    assert not wait_until(has_override, 3, 0.3), "the cleared override applies again"
+    assert not wait_until(has_override, 10, 0.3), "the cleared override applies again"
 
 
 @register_case
@@ -76,6 +76,16 @@ def test_machine_with_an_old_disk_admits_no_revoked_account(cluster: Cluster) ->
     assert "revoked" in cluster.run_hst("connect", "--account", "mallory", data=b"order").errors
     cluster.wait_for_replication()
     assert cluster.check_hst("log", "--raw", "--account", "mallory") == b""
+
+
+@register_case
+def test_concurrent_commands_lose_no_change(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=2)
+    accounts = [f"account-{index}" for index in range(16)]
+    commands = [cluster.start_hst("ctl", "--reply-timeout", "20s", "revoke", name) for name in accounts]
+    for account, command in zip(accounts, commands):
+        assert command.wait_for_exit() == 0, command.errors
+        verify_saved_revocation(cluster, cluster.names, account)
 
 
 @register_case

@@ -23,6 +23,6 @@ def register_case(function: CaseFunction) -> CaseFunction:
 
 
 def register_expected_failure(function: CaseFunction) -> CaseFunction:
-    """For a bug in the README's known issues. It may depend on a race, so a pass is no error."""
+    """For a bug in docs/operations/known-issues.md. It may depend on a race, so a pass is no error."""
     CASES[function.__name__] = Case(function, is_failure_expected=True)
     return function

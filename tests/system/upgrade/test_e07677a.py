@@ -16,7 +16,7 @@ class UpgradeTest(UpgradeTestCase):
     async def check_upgrade(self, signal_number: int) -> None:
         await self.start_nodes(RELEASED, *NODE_NAMES)
         await self.wait_for_replication(RELEASED)
-        await self.start_traders()
+        await self.start_traders([RELEASED, CURRENT])
         records = await self.read_new_records(RELEASED)
         await self.stop_nodes(signal_number, *NODE_NAMES)
         await self.start_upgraded_cluster()
@@ -27,6 +27,8 @@ class UpgradeTest(UpgradeTestCase):
         for trader in self.traders:
             payloads = [data for account in trader.accounts for name, data in records if name == account]
             self.assertEqual(bytes.fromhex("".join(payloads)), trader.orders, trader.name)
+        released_feed = await self.run_command("log --raw", RELEASED)
+        self.assertEqual(len(released_feed), sum(len(trader.orders) for trader in self.traders))
 
     async def test_released_clients_move_and_learn_their_final_offsets(self) -> None:
         await self.check_released_clients()
@@ -39,7 +41,7 @@ class UpgradeTest(UpgradeTestCase):
 
     async def test_released_clients_resume_after_the_loss_of_a_node(self) -> None:
         await self.start_upgraded_cluster()
-        await self.start_traders("--resume")
+        await self.start_traders([RELEASED, CURRENT], ["--resume"])
         for name in ("gateway-0", "gateway-2"):
             await self.stop_nodes(signal.SIGKILL, name)
             shutil.rmtree(self.directory / "logs" / name)

@@ -11,7 +11,7 @@ import tempfile
 import time
 import unittest
 from asyncio.subprocess import PIPE, Process
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 RELEASED = os.environ["HST_RELEASED_PROGRAM"]
 CURRENT = "hst"
@@ -157,9 +157,14 @@ class UpgradeTestCase(unittest.IsolatedAsyncioTestCase):
             self.assertLess(asyncio.get_running_loop().time(), deadline, status)
             await asyncio.sleep(0.2)
 
-    async def start_traders(self, *options: str) -> None:
-        command = [RELEASED, "connect", "--cluster", str(self.cluster_files[RELEASED]), *options]
-        self.traders = [Trader(command, f"trader-{index}") for index in range(TRADER_COUNT)]
+    async def start_traders(self, programs: Sequence[str] = (RELEASED,), options: Sequence[str] = ()) -> None:
+        commands = [
+            [program, "connect", "--cluster", str(self.cluster_files[program]), *options]
+            for program in programs
+        ]
+        self.traders = [
+            Trader(commands[index % len(commands)], f"trader-{index}") for index in range(TRADER_COUNT)
+        ]
         await self.wait_for_replies()
 
     async def wait_for_replies(self) -> None:

@@ -26,6 +26,14 @@ TEST(MemberAddressFilterTest, ToolFollowsNodesThatMoveInTurnButNotAllAtOnce) {
   EXPECT_EQ(filter_copy(new_filter, members), members);
 }
 
+TEST(MemberAddressFilterTest, NodeTakesNoAddressesFromAListThatLacksIt) {
+  const std::vector<ClusterNode> file_members = make_gateways(3);
+  std::vector<ClusterNode> members = make_gateways(2);
+  for (ClusterNode& member : members) member.peer_address.port += 100;
+  MemberAddressFilter filter{file_members.back(), file_members};
+  EXPECT_EQ(filter_copy(filter, members), make_gateways(2));
+}
+
 TEST(MemberAddressFilterTest, NodeTakesNoAddressesFromAListThatHasItElsewhere) {
   const std::vector<ClusterNode> file_members = make_gateways(3);
   std::vector<ClusterNode> members = file_members;

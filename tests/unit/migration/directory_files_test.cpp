@@ -40,8 +40,11 @@ TEST(DirectoryFilesTest, ViewAndFileCombineAsAtTheNodesNextStart) {
       {"unrevoke that the file lacks", "unrevoked = ['account:a']", "revoked = ['account:a']", {}},
       {"ranges and upper case",
        "",
-       "drained = ['g[0-1]']\nrevoked = ['key:AB']",
-       {{"drained/g0", "true"}, {"drained/g1", "true"}, {"revoked/key:ab", "true"}}},
+       "drained = ['g[09-10]']\nrevoked = ['key:AB', 'account:AB']",
+       {{"drained/g09", "true"},
+        {"drained/g10", "true"},
+        {"revoked/account:AB", "true"},
+        {"revoked/key:ab", "true"}}},
   };
   for (const TestCase& test_case : test_cases) {
     const TemporaryDirectory directory;
