@@ -6,6 +6,7 @@ Each file records one decision: the problem, the options with their measurements
 | Entry | Subject |
 |---|---|
 | [account-convergence](account-convergence.md) | Keeping an account on its gateway |
+| [account-order-in-the-feed](account-order-in-the-feed.md) | The order of an account's records in the feed |
 | [accounts](accounts.md) | Accounts |
 | [af-xdp](af-xdp.md) | AF_XDP beside the kernel's socket |
 | [assumptions-review](assumptions-review.md) | Review of assumptions and cryptography |
@@ -13,19 +14,23 @@ Each file records one decision: the problem, the options with their measurements
 | [benchmark-review](benchmark-review.md) | Fairness review of the benchmarks |
 | [best-tcp-peers](best-tcp-peers.md) | Comparing with the best TCP design |
 | [bridge-delivery](bridge-delivery.md) | Every byte through the TCP bridge |
+| [checkpoint-model](checkpoint-model.md) | Rolling checkpoints, model-checked |
 | [ci-time](ci-time.md) | The time and the reliability of CI |
 | [ci-upgrade-and-leak-checks](ci-upgrade-and-leak-checks.md) | CI had no check of an upgrade from 2aa85e4, of leaks, or of the node under a sanitizer |
 | [client-connector](client-connector.md) | One client connector |
 | [command-times](command-times.md) | The time of commands |
+| [commit-backlog](commit-backlog.md) | A slow machine's backlog hid in the commit queue |
 | [commit-batching](commit-batching.md) | Fewer and cheaper commits with three copies |
 | [commit-path](commit-path.md) | The cost of a commit with three copies |
 | [compaction](compaction.md) | Compaction |
 | [control-timeout](control-timeout.md) | When a node counts as unreachable |
+| [controller-model](controller-model.md) | The controller's records, model-checked |
 | [cryptography-cost](cryptography-cost.md) | Cost of the handshake and the key schedule |
 | [cutover-latency](cutover-latency.md) | The stall of a cutover |
 | [delay-signal](delay-signal.md) | One delay signal and one scheduler |
 | [delay-tolerance](delay-tolerance.md) | Delay that is not the connection's own |
 | [delivery-log](delivery-log.md) | Telling a torn, a corrupt and a stale log apart |
+| [directory-migration](directory-migration.md) | Migrating the directory |
 | [directory](directory.md) | How a drain mark reaches the nodes |
 | [drain-overload](drain-overload.md) | Overload during a lossy drain |
 | [drain-tail](drain-tail.md) | The slowest handoffs of a lossy drain |
@@ -42,6 +47,8 @@ Each file records one decision: the problem, the options with their measurements
 | [first-contact](first-contact.md) | The cost of a first contact |
 | [fix-gateway](fix-gateway.md) | Proving handoffs with an unmodified FIX client |
 | [full-scale](full-scale.md) | Running the venue at full size |
+| [full-size-baseline](full-size-baseline.md) | The baseline at full size: release 2217f52b |
+| [full-size-runs](full-size-runs.md) | Making the main job run at full size |
 | [group-of-one](group-of-one.md) | One copy as a group of one |
 | [handoff-cpu](handoff-cpu.md) | CPU per handoff, and the other costs against release 0.1.0 |
 | [handoff-credit](handoff-credit.md) | Credit for handoffs, and the datagrams of a handoff |
@@ -54,12 +61,14 @@ Each file records one decision: the problem, the options with their measurements
 | [idle-memory](idle-memory.md) | Memory of an idle connection |
 | [independent-audit](independent-audit.md) | Independent audit |
 | [index-memory](index-memory.md) | Memory and disk bounds of the delivery log |
+| [journal-and-chunks](journal-and-chunks.md) | Proposal: the journal and chunks |
 | [language-bindings](language-bindings.md) | C and Python APIs |
 | [limits-of-the-quorum-rule](limits-of-the-quorum-rule.md) | Waits and memory that the quorum rule requires |
 | [load-simulator](load-simulator.md) | Reproducing the load failures in the simulator |
 | [log-sync](log-sync.md) | Inline or pipelined sync, prewritten segments, and when to commit |
 | [lossy-drain-copies](lossy-drain-copies.md) | `lossy_drain` misses its limits on 8 cores |
 | [lossy-peers](lossy-peers.md) | Comparing under packet loss, and with other stores |
+| [metadata-stores](metadata-stores.md) | The controller's stores |
 | [metrics-server](metrics-server.md) | The metrics server |
 | [mtu-black-hole](mtu-black-hole.md) | Detecting a lower path MTU |
 | [node-limits](node-limits.md) | What a node does at its limits |
@@ -87,6 +96,7 @@ Each file records one decision: the problem, the options with their measurements
 | [sealed-logs](sealed-logs.md) | Sealed logs and deposed leaders after several lost disks |
 | [sealed-targets](sealed-targets.md) | Handoffs to a node whose log is sealed |
 | [server-api](server-api.md) | The server API |
+| [session-end-at-close](session-end-at-close.md) | A session ends in the turn that closes it |
 | [session-events](session-events.md) | Ending a session that nobody owns |
 | [simulator-failover](simulator-failover.md) | Checking commits, fences and resumes in simulation |
 | [simulator](simulator.md) | Reaching every handoff transition in simulation |
@@ -97,8 +107,10 @@ Each file records one decision: the problem, the options with their measurements
 | [sync-worker](sync-worker.md) | The sync worker, and one physical log for all groups |
 | [tcp-fairness](tcp-fairness.md) | Sharing a queue with TCP |
 | [terminal-simulator](terminal-simulator.md) | One socket per simulated terminal |
+| [test-changes-of-the-redesign](test-changes-of-the-redesign.md) | Strictness of the tests since 2217f52b |
 | [test-strictness](test-strictness.md) | Strictness of the tests since 9cff477 |
 | [time-based-credit](time-based-credit.md) | One credit for handoffs, and shedding: not adopted |
+| [time-report](time-report.md) | Showing where a run's time goes |
 | [tombstones](tombstones.md) | An old disk revived a log that had ended |
 | [udp-driver](udp-driver.md) | Socket calls of the UDP driver |
 | [unfinished-repairs](unfinished-repairs.md) | Repairs that never ended |
