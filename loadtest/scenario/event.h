@@ -23,7 +23,7 @@ using NodesOrClass = std::variant<NodeSet, ClassIndex>;
 struct Drain {
   NodeSet nodes;
   NodeSet targets;                        // Empty selects every serving gateway.
-  Duration duration{};                    // Pacing; 0 is unpaced.
+  Duration duration{};                    // Pacing; 0 is the default pace.
   std::optional<Duration> restart_after;  // Each node exits when drained and restarts after this time.
 };
 

@@ -90,7 +90,7 @@ void add_options(CLI::App& app, LoadConfig& config, SweepOptions& sweep) {
   add_duration_option(app, "--kill", config.kill_delay, "Seconds into the fault; 0 destroys no gateway");
   app.add_option("--drain", config.drained_share, "Share of the gateways")->check(CLI::Range(0.0, 1.0));
   add_duration_option(app, "--drain-delay", config.drain_delay, "Seconds after the start of the fault");
-  add_duration_option(app, "--drain-duration", config.drain_duration, "Seconds; 0 is unpaced");
+  add_duration_option(app, "--drain-duration", config.drain_duration, "Seconds; 0 is the default pace");
   app.add_option("--move-rate", config.move_rate, "Of each gateway, in the rebalance")
       ->check(CLI::PositiveNumber);
   add_duration_option(app, "--rebalance", config.rebalance_duration, "Seconds");

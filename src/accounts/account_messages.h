@@ -6,7 +6,7 @@
 namespace hst::replication {
 
 // The `failover_timeout` of a claim or query that fences no silent node, and waits for the seal of its log
-// instead. Release 2aa85e4 treats it like any other long timeout.
+// instead.
 inline constexpr Duration kInfiniteFailoverTimeout = core::clamp_to_wire_range(Duration::max());
 
 // Invites a claim with a higher epoch.

@@ -13,7 +13,7 @@ namespace hst::replication {
 class DiskWitness {
  public:
   // The storage keeps the positions as the state of this generation of the log of the process that saved
-  // them. Earlier releases cannot decode that state, and release it.
+  // them.
   static constexpr std::uint64_t kStorageGeneration = UINT64_MAX;
 
   DiskWitness(storage::GroupStorage& storage, SyncQueue& sync_queue, PeerTable& peers)

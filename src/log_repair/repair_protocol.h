@@ -73,7 +73,7 @@ struct CopyConfirmation {
   HST_WIRE_FIELDS(copy_id, write_duration)
 };
 
-// Earlier releases ignore it.
+// Asks for a HistoryReply.
 struct HistoryRequest {
   static constexpr std::uint8_t kType = 7;
   HST_WIRE_FIELDS()
@@ -89,7 +89,7 @@ struct HistoryReply {
 using RepairMessage = std::variant<InventoryRequest, InventoryReply, CopyRequest, CopyConfirmation,
                                    HistoryRequest, HistoryReply>;
 
-// It follows an InventoryRequest or InventoryReply, where earlier releases ignore it.
+// It follows an InventoryRequest or InventoryReply.
 struct InventoryTrailer {
   static constexpr std::uint8_t kType = 5;
   SystemTime expiry_time;  // The sender's ExpiryMark::due_time.
@@ -104,7 +104,7 @@ struct EntryAges {
   HST_WIRE_FIELDS(old_end_index, recent_index)
 };
 
-// It follows the InventoryTrailer of a reply. Earlier releases send none.
+// It follows the InventoryTrailer of a reply.
 struct AgeTrailer {
   static constexpr std::uint8_t kType = 6;
   std::vector<EntryAges> ages;  // For each of `logs`.

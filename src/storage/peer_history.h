@@ -6,7 +6,7 @@
 
 namespace hst::storage {
 
-// It is stored as the StateItem of a generation that is never open, which earlier releases ignore.
+// It is stored as the StateItem of a generation that is never open.
 struct PeerHistory {
   static constexpr GenerationId kGeneration{};
   static constexpr std::uint8_t kType = 255;  // No state of a log group has it.

@@ -42,6 +42,20 @@ class LifecycleTest : public RunFixture {
     return pids;
   }
 
+  using HostPrograms = std::array<std::optional<RunningProgram>, 4>;
+
+  void start_hosts(HostPrograms& hosts, std::time_t start_time) const {
+    for (std::size_t index = 0; index < hosts.size(); ++index)
+      hosts[index].emplace(make_host_arguments(index, start_time));
+  }
+
+  static void expect_successful_exits(HostPrograms& hosts) {
+    for (std::optional<RunningProgram>& host : hosts) {
+      const ProgramResult result = host->wait_for_result();
+      EXPECT_EQ(result.exit_status, 0) << result.errors;
+    }
+  }
+
   std::vector<std::string> make_host_arguments(std::size_t host_index, std::time_t start_time) const {
     const std::string index = std::to_string(host_index);
     return {"run",
@@ -161,19 +175,15 @@ connections.established = 80
 orders.in_doubt = 0
 )");
   const std::time_t start_time = std::time(nullptr) + 5;
-  std::array<std::optional<RunningProgram>, 4> hosts;
-  for (std::size_t index = 0; index < hosts.size(); ++index)
-    hosts[index].emplace(make_host_arguments(index, start_time));
+  HostPrograms hosts;
+  start_hosts(hosts, start_time);
   ASSERT_TRUE(wait_for_progress(*hosts[0], "gateway-1 restarted")) << hosts[0]->read_errors();
   ASSERT_TRUE(wait_for_progress(*hosts[1], "gateway-0 restarted")) << hosts[1]->read_errors();
 
   hosts[1].reset();
   ASSERT_TRUE(wait_until([&] { return find_processes("data/1").empty(); }));
   hosts[1].emplace(make_host_arguments(1, start_time));
-  for (std::optional<RunningProgram>& host : hosts) {
-    const ProgramResult result = host->wait_for_result();
-    EXPECT_EQ(result.exit_status, 0) << result.errors;
-  }
+  expect_successful_exits(hosts);
   const ProgramResult report = run_program({"report", get_path("results"), "--json"});
   ASSERT_EQ(report.exit_status, 0) << report.errors << report.output;
   const nlohmann::json machines = nlohmann::json::parse(report.output)["machines"];
@@ -198,9 +208,8 @@ connections.established = { min = 40 }
 orders.in_doubt = 0
 )");
   const std::time_t start_time = std::time(nullptr) + 5;
-  std::array<std::optional<RunningProgram>, 4> hosts;
-  for (std::size_t index = 0; index < hosts.size(); ++index)
-    hosts[index].emplace(make_host_arguments(index, start_time));
+  HostPrograms hosts;
+  start_hosts(hosts, start_time);
   ASSERT_TRUE(wait_for_progress(*hosts[0], "]: moved")) << hosts[0]->read_errors();
   ASSERT_TRUE(wait_for_progress(*hosts[1], "]: moved")) << hosts[1]->read_errors();
   hosts[0].reset();
@@ -212,10 +221,7 @@ orders.in_doubt = 0
     return testing::Value(status, testing::AllOf(testing::ContainsRegex("gateway-1 +drain"),
                                                  testing::ContainsRegex("gateway-3 +serving")));
   }));
-  for (std::optional<RunningProgram>& host : hosts) {
-    const ProgramResult result = host->wait_for_result();
-    EXPECT_EQ(result.exit_status, 0) << result.errors;
-  }
+  expect_successful_exits(hosts);
   const ProgramResult report = run_program({"report", get_path("results")});
   EXPECT_EQ(report.exit_status, 0) << report.errors << report.output;
 }
