@@ -129,7 +129,7 @@ class Directory {
 
   // The highest-ranked gateway for `account` that has no drain mark and passes `is_eligible`, or null. The
   // override ranks first. To get a fallback, exclude the gateways that failed: every node computes the same.
-  // `is_eligible` gets the gateways in the order of their ranks until one passes, so it may probe them.
+  // `is_eligible` gets no other gateway if the first or the second in rank passes, so it may probe them.
   const ClusterNode* find_gateway(std::string_view account, const GatewayFilter& is_eligible = {}) const;
 
   // Returns the address in the family of `client_address` of the member that has `public_address`. Without
@@ -144,12 +144,10 @@ class Directory {
     std::size_t member_index;
   };
 
-  using Rank = std::pair<double, std::size_t>;  // A score, and the index of its member.
-
   void index_members();
   bool is_candidate(const ClusterNode& node) const;
-  // The best `max_count` candidates, in order.
-  std::vector<Rank> rank_gateways(std::string_view account, std::size_t max_count) const;
+  // It ignores overrides.
+  const ClusterNode* find_best_gateway(std::string_view account, const GatewayFilter& is_eligible) const;
 
   DirectoryState state_;
   std::map<std::string, std::size_t, std::less<>> member_indexes_;

@@ -156,36 +156,33 @@ const ClusterNode* Directory::find_gateway(std::string_view account, const Gatew
     if (node != nullptr && is_candidate(*node) && passes_filter(*node)) return node;
   }
 
-  // Nearly all calls end with the first or the second gateway.
-  for (std::size_t index = 0, count = 2; index < candidates_.size(); count *= 16) {
-    const std::vector<Rank> ranks = rank_gateways(account, count);
-    for (; index < ranks.size(); ++index) {
-      if (const ClusterNode& node = state_.members[ranks[index].second]; passes_filter(node)) return &node;
-    }
-  }
-  return nullptr;
+  // Nearly all calls end with the first or the second gateway. A filtered scan would test about log(n).
+  const ClusterNode* first_node = find_best_gateway(account, {});
+  if (first_node == nullptr || passes_filter(*first_node)) return first_node;
+  const ClusterNode* second_node =
+      find_best_gateway(account, [&](const ClusterNode& node) { return &node != first_node; });
+  if (second_node == nullptr || is_eligible(*second_node)) return second_node;
+  return find_best_gateway(account, is_eligible);
 }
 
 // Each gateway draws an exponential variable whose rate is its weight, and the smallest wins. That happens
 // with a probability proportional to the weight.
-std::vector<Directory::Rank> Directory::rank_gateways(std::string_view account, std::size_t max_count) const {
+const ClusterNode* Directory::find_best_gateway(std::string_view account,
+                                                const GatewayFilter& is_eligible) const {
   const std::uint64_t account_hash = hash_text(account);
-  std::vector<Rank> ranks;  // A heap with the worst rank in front.
-  ranks.reserve(std::min(max_count, candidates_.size()) + 1);
-  double max_score = std::numeric_limits<double>::infinity();
+  const ClusterNode* best_node = nullptr;
+  double best_score = std::numeric_limits<double>::infinity();
   for (const Candidate& candidate : candidates_) {
     const double uniform = static_cast<double>(mix_bits(account_hash + candidate.name_hash) >> 11) * 0x1p-53;
-    // u <= -log(1 - u), so only about max_count * log(n) of n candidates need the logarithm.
-    if (uniform * candidate.inverse_weight >= max_score) continue;
-    ranks.emplace_back(-std::log1p(-uniform) * candidate.inverse_weight, candidate.member_index);
-    std::ranges::push_heap(ranks);
-    if (ranks.size() <= max_count) continue;
-    std::ranges::pop_heap(ranks);
-    ranks.pop_back();
-    max_score = ranks.front().first;
+    // u <= -log(1 - u), so only about log(n) of n candidates need the logarithm and the filter.
+    if (uniform * candidate.inverse_weight >= best_score) continue;
+    const double score = -std::log1p(-uniform) * candidate.inverse_weight;
+    const ClusterNode& node = state_.members[candidate.member_index];
+    if (score >= best_score || (is_eligible && !is_eligible(node))) continue;
+    best_score = score;
+    best_node = &node;
   }
-  std::ranges::sort_heap(ranks);
-  return ranks;
+  return best_node;
 }
 
 }  // namespace hst

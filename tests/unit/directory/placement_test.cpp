@@ -51,25 +51,17 @@ TEST(PlacementTest, FilterDrainMarkAndRemovalGiveTheSameFallback) {
 }
 
 // A filter may open a link to each gateway that it gets.
-TEST(PlacementTest, FilterGetsOnlyTheGatewaysThatRankBeforeTheResult) {
+TEST(PlacementTest, FilterGetsNoOtherGatewayIfOneOfTheFirstTwoPasses) {
   const Directory directory{{.members = make_gateways(600)}};
-  std::vector<std::string> ranked_names;
-  EXPECT_EQ(directory.find_gateway("alice",
-                                   [&](const ClusterNode& gateway) {
-                                     ranked_names.push_back(gateway.name);
-                                     return false;
-                                   }),
-            nullptr);
-  ASSERT_EQ(ranked_names.size(), 600);
   DirectoryState state = directory.get_state();
-  for (const std::string& name : ranked_names) {
-    ASSERT_EQ(Directory{state}.find_gateway("alice")->name, name);
-    state.drain_marks.insert(name);
+  for (std::size_t rank = 1; rank <= 2; ++rank) {
+    const std::string expected_name = Directory{state}.find_gateway("alice")->name;
+    state.drain_marks.insert(expected_name);
+    std::size_t call_count = 0;
+    EXPECT_EQ(directory.find_gateway("alice", [&](const ClusterNode&) { return ++call_count == rank; })->name,
+              expected_name);
+    EXPECT_EQ(call_count, rank);
   }
-  std::size_t call_count = 0;
-  EXPECT_EQ(directory.find_gateway("alice", [&](const ClusterNode&) { return ++call_count == 3; })->name,
-            ranked_names[2]);
-  EXPECT_EQ(call_count, 3);
 }
 
 TEST(PlacementTest, OverrideAppliesOnlyWhileItsGatewayIsEligible) {
