@@ -22,7 +22,16 @@ struct AccountContext {
       local_messages.push_back(encode_tagged(message));
       return schedule.request_update();
     }
-    peers.send_message(peers.get_peer(node_name), AccountMessage{encode_tagged(message)});
+    peers.send_message(monitor_node(node_name), AccountMessage{encode_tagged(message)});
+  }
+
+  // After a restart, a node opens links only to the members of its logs. Any other would keep its link to the
+  // earlier process until liveness_timeout.
+  Peer& monitor_node(const std::string& node_name) {
+    Peer& peer = peers.get_peer(node_name);
+    if (peers.is_silent(peer) && !registry.has_member(node_name)) peers.close_silent_link(peer);
+    peers.monitor_peer(peer);
+    return peer;
   }
 
   RowReference make_reference(Incarnation log, Epoch epoch, std::uint64_t position) const {

@@ -34,10 +34,8 @@ std::optional<AccountEvent> AccountService::poll_event() {
 }
 
 bool AccountService::probe_node(const std::string& node_name) {
-  PeerTable& peers = context_.peers;
-  Peer& peer = peers.get_peer(node_name);
-  peers.monitor_peer(peer);
-  return !peers.is_silent(peer) && peer.get_health().state == LogNodeState::kServing;
+  const Peer& peer = context_.monitor_node(node_name);
+  return !context_.peers.is_silent(peer) && peer.get_health().state == LogNodeState::kServing;
 }
 
 void AccountService::request_release(const std::string& account, const std::string& owner, bool is_urgent) {

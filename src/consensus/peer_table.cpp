@@ -190,6 +190,10 @@ void PeerTable::monitor_peer(Peer& peer) {
     send_ping(peer, kHeartbeatInterval);
 }
 
+void PeerTable::close_silent_link(Peer& peer) {
+  if (peer.is_connected_ && is_silent(peer)) close_link(links_.at(peer.link_->get_id()));
+}
+
 std::size_t PeerTable::get_backlog_size(const Peer& peer) const {
   return peer.link_ ? peer.link_->get_backlog_size() : 0;
 }

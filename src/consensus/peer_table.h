@@ -95,6 +95,8 @@ class PeerTable {
   // A peer's silence is measured only while it is monitored in every tick, or probed.
   void monitor_peer(Peer& peer);
   void probe_peer(Peer& peer) { send_ping(peer, kProbeInterval); }
+  // The next message opens another link. The silent one may lead to a process that has been replaced.
+  void close_silent_link(Peer& peer);
 
   bool is_connected(const Peer& peer) const { return peer.is_connected_; }
   bool is_ping_unanswered(const Peer& peer) const { return peer.is_ping_unanswered_; }

@@ -42,6 +42,11 @@ class LogRegistry {
   void handle_reconnection(const Peer& peer);
   void run_update(bool is_tick);
 
+  // Whether that node is a member of a log that this one holds.
+  bool has_member(const std::string& name) const {
+    return std::ranges::any_of(
+        logs_, [&](const auto& entry) { return entry.second.get_generation().find_slot(name).has_value(); });
+  }
   // The account rows for which a command has committed since the last call.
   std::vector<OwnershipId> take_account_notices() { return std::exchange(context_.account_notices, {}); }
   bool has_held_account_rows() const { return context_.has_held_account_rows; }

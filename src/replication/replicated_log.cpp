@@ -190,10 +190,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
  private:
   // Whether that node and this one are members or holders of one log.
   bool shares_logs(const std::string& name) const {
-    return name == config.node_name || (repairer && repairer->is_holder(name)) ||
-           std::ranges::any_of(registry.get_logs(), [&](const auto& entry) {
-             return entry.second.get_generation().find_slot(name).has_value();
-           });
+    return name == config.node_name || (repairer && repairer->is_holder(name)) || registry.has_member(name);
   }
 
   // Otherwise each drain would make all nodes repeat their repair rounds, and so would each new link.

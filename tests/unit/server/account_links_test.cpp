@@ -1,4 +1,5 @@
 // The peer links that accounts need in a cluster that is too large to have all of them.
+#include "hst/account_store.h"
 #include "tests/unit/server/account_fixture.h"
 
 namespace hst::server {
@@ -13,18 +14,36 @@ class AccountLinksTest : public ServerFixture {
     run_for(3s);
   }
 
+  void place_first_order(const std::string& account) {
+    TestTerminal& terminal = log_on(account);
+    terminal.write_text("order\n");
+    expect_output(terminal, "1\n");
+  }
+
   std::uint64_t count_links() {
     return get_gateway(0).server->get_endpoint().get_statistics().peer_link_count;
   }
 };
 
+// The owner of the partition shares no log with gateway-0, so its new process opens no link to it.
+TEST_F(AccountLinksTest, FirstLogonReachesARestartedPartitionOwner) {
+  const std::string first_account = choose_account(0);
+  const std::string partition = AccountStore::get_partition_name(first_account);
+  std::string second_account = choose_account(0);
+  while (AccountStore::get_partition_name(second_account) != partition) second_account = choose_account(0);
+  const std::string owner_name = Directory{directory_}.find_gateway(partition)->name;
+  place_first_order(first_account);
+
+  start_node(*std::ranges::find(nodes_, owner_name, [](const TestNode& node) { return node.member.name; }));
+  run_for(3s);
+  const TimePoint start_time = now_;
+  place_first_order(second_account);
+  EXPECT_LT(now_ - start_time, 4s);
+}
+
 // The other nodes may stop too. Each would then contact all others.
 TEST_F(AccountLinksTest, ImmediateStopOffersNoAccount) {
-  for (int count = 0; count < 20; ++count) {
-    TestTerminal& terminal = log_on(choose_account(0));
-    terminal.write_text("order\n");
-    expect_output(terminal, "1\n");
-  }
+  for (int count = 0; count < 20; ++count) place_first_order(choose_account(0));
   run_for(70s);  // The idle links close.
   const std::uint64_t initial_count = count_links();
   std::uint64_t max_count = 0;
