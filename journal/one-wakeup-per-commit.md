@@ -125,3 +125,9 @@ One dense run with LTO had a p99 of 497 ms; the owner's core is 90% busy there, 
 Four resumable clients that leave 64 MiB unsaved still take 774 to 939 MiB on each of three nodes, with `max_buffered_bytes = "256MiB"`, and another account waits for up to 2.8 s. It is not fixed, because the snapshot causes it.
 A generation stays in memory until it is four times its snapshot, and closing it copies the table several times. A smaller ratio only trades memory for more stalls.
 A quota on replicated output would have to be a fifteenth of the setting, so with the defaults four stalled readers would throttle every large reply of their gateway. Rolling checkpoints remove both the ratio and the copies.
+
+## Unused links under overload
+
+`OverloadTest.NodesThatWaitForACoreNeitherRepeatNorAbortTheirWork` failed at 7.03 datagrams per order. My first guess, the commit index's own message, was wrong: delays of 0, 1.5 ms and one commit time all gave 7.0 to 7.2.
+A census of the trace showed keepalives on links that nodes had opened at their start and never used again. Their idle timeout of one minute ran on the schedule's clock, which omits waits for a core, so an overload prolonged them.
+On the driver's clock, ten seeds give 5.8 to 6.0.

@@ -127,15 +127,23 @@ std::vector<Peer*> PeerTable::list_connected_peers() const {
 }
 
 void PeerTable::close_unused_links() {
-  // Longer than any interval of heartbeats or repair rounds.
+  // In the driver's time, in which keepalives are sent. The schedule's time is slow while the process waits
+  // for a core, which is when unused links cost most.
   constexpr Duration kIdleTimeout = 1min;
+  // In the schedule's time: longer than any interval of heartbeats or repair rounds, so a pause closes
+  // nothing.
+  constexpr Duration kMinRunningIdleTime = 20s;
   if (schedule_.get_time() < idle_check_time_) return;
   idle_check_time_ = schedule_.get_time() + kHeartbeatInterval;
   for (auto& [id, link] : links_) {
     // The answers to this node's messages may use another link.
     const TimePoint use_time = std::max(
         link.receive_time, link.peer.link_ == &link.messages ? link.peer.receive_time_ : TimePoint::min());
-    if (!link.is_closed && schedule_.get_time() >= use_time + kIdleTimeout) close_link(link);
+    if (std::exchange(link.checked_use_time, use_time) != use_time)
+      link.idle_deadline = schedule_.get_driver_time() + kIdleTimeout - (schedule_.get_time() - use_time);
+    if (!link.is_closed && schedule_.get_driver_time() >= link.idle_deadline &&
+        schedule_.get_time() >= use_time + kMinRunningIdleTime)
+      close_link(link);
   }
 }
 

@@ -141,7 +141,9 @@ class PeerTable {
     MessageLink messages;
     Peer& peer;
     TimePoint receive_time;
-    Incarnation incarnation{};  // Zero until its first Heartbeat.
+    TimePoint checked_use_time = TimePoint::min();  // At the last close_unused_links().
+    TimePoint idle_deadline{};                      // In the driver's time.
+    Incarnation incarnation{};                      // Zero until its first Heartbeat.
     bool is_opened_locally = false;
     bool is_closed = false;
   };
