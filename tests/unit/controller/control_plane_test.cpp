@@ -149,6 +149,20 @@ TEST_F(ControlPlaneTest, StandbyTakesOverWithinThreeSecondsAndTheDeposedControll
   EXPECT_TRUE(plane_->have_nodes_converged());
 }
 
+TEST_F(ControlPlaneTest, ToolGetsNoFreshReadFromAControllerThatIsDeposedWithoutKnowingIt) {
+  start_cluster();
+  const MetadataHead head = plane_->get_store().read_head().head;
+  const std::string record =
+      controller::encode_record({"revoked", {head.term_id, head.version + 1}, head.version + 1});
+  plane_->get_store().commit_changes(
+      {head, head.make_next_version(), {{"revocations/account:mallory", record}}});
+  Host& tool = plane_->get_operator();
+  tool.kill_process();
+  tool.start_process();
+  ASSERT_TRUE(simulation_.run_until([&] { return tool.get_program<ClientProgram>().is_serving(); }, 3s));
+  EXPECT_THAT(tool.get_program<ClientProgram>().get_directory().revocations, ElementsAre("account:mallory"));
+}
+
 TEST_F(ControlPlaneTest, ControllerThatReachesOnlyItsStoreIsReplaced) {
   start_cluster({.controller_count = 3});
   const HostIndex isolated = plane_->find_active_controller()->get_index();
