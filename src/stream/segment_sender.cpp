@@ -192,7 +192,12 @@ void SegmentSender::schedule_congestion_probe(TimePoint now, std::size_t size, c
 
 // An interval below the timers' granularity would not separate the copies from a burst of losses.
 Duration SegmentSender::get_copy_interval() const {
+  constexpr double kMaxLoneMessageRate = 8;
   const Duration interval = recovery_.get_rtt().get_minimum() / 16;
+  // No later message repeats a lone one, so its own copies must outlast the burst.
+  if (message_rate_.get_rate() < kMaxLoneMessageRate && role_ != StreamRole::kPeerLink &&
+      get_budget(0s).is_loss_heavy())
+    return 2 * std::clamp<Duration>(interval, 1ms, kMaxRedundancyInterval);
   return interval < 1ms ? 0s : std::min(interval, kMaxRedundancyInterval);
 }
 
