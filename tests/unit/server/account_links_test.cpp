@@ -25,20 +25,23 @@ class AccountLinksTest : public ServerFixture {
   }
 };
 
-// The owner of the partition shares no log with gateway-0, so its new process opens no link to it.
+// Most of these owners share no log with gateway-0, so their new processes open no link to it.
 TEST_F(AccountLinksTest, FirstLogonReachesARestartedPartitionOwner) {
-  const std::string first_account = choose_account(0);
-  const std::string partition = AccountStore::get_partition_name(first_account);
-  std::string second_account = choose_account(0);
-  while (AccountStore::get_partition_name(second_account) != partition) second_account = choose_account(0);
-  const std::string owner_name = Directory{directory_}.find_gateway(partition)->name;
-  place_first_order(first_account);
+  for (int count = 0; count < 8; ++count) {
+    const std::string first_account = choose_account(0);
+    const std::string partition = AccountStore::get_partition_name(first_account);
+    std::string second_account = choose_account(0);
+    while (AccountStore::get_partition_name(second_account) != partition) second_account = choose_account(0);
+    const std::string owner_name = Directory{directory_}.find_gateway(partition)->name;
+    place_first_order(first_account);
 
-  start_node(*std::ranges::find(nodes_, owner_name, [](const TestNode& node) { return node.member.name; }));
-  run_for(3s);
-  const TimePoint start_time = now_;
-  place_first_order(second_account);
-  EXPECT_LT(now_ - start_time, 4s);
+    start_node(*std::ranges::find(nodes_, owner_name, [](const TestNode& node) { return node.member.name; }));
+    run_for(3s);
+    const TimePoint start_time = now_;
+    place_first_order(second_account);
+    EXPECT_LT(now_ - start_time, 4s) << owner_name;
+    run_for(3s);
+  }
 }
 
 // The other nodes may stop too. Each would then contact all others.
