@@ -166,7 +166,6 @@ void EventRouter::handle_activation(SessionHost& host) const {
   if (!host.session) return admission.move_to_gateway(host);
   reconciler.check_placement(host);
   drainer.handle_arrival();
-  scheduler.handle_arrival();
   runner.serve_session(host);
 }
 

@@ -7,7 +7,6 @@
 #include <variant>
 
 #include "server/link_opener.h"
-#include "server/standby_links.h"
 
 namespace hst::server {
 
@@ -71,7 +70,6 @@ class HandoffScheduler {
 
   // Call it once in each loop iteration.
   void start_attempts();
-  void handle_arrival() { standby_links_.handle_arrival(); }
   void handle_freeze(const SessionHost& host) { requests_.at(host.handle).freeze_time = context_.get_time(); }
   // Returns the name of the attempt's target.
   std::string handle_outcome(const SessionHost& host, const HandoffFinished& event);
@@ -134,7 +132,6 @@ class HandoffScheduler {
   std::deque<ConnectionHandle> queue_;
   std::deque<ConnectionHandle> handshake_queue_;  // Their targets had no link.
   LinkOpener links_{context_, targets_};
-  StandbyLinks standby_links_{context_, links_};
   Timer check_timer_;
 };
 

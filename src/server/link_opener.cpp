@@ -55,12 +55,8 @@ bool LinkOpener::check_handshake(PendingHandshake& handshake, bool was_window_fu
 }
 
 // In a cluster that one window covers, no handoff needs to wait for a handshake.
-bool LinkOpener::is_cluster_small() const {
-  return context_.directory.get_state().members.size() <= kMaxHandshakeWindow;
-}
-
 void LinkOpener::open_initial_links() {
-  if (!is_cluster_small()) return;
+  if (context_.directory.get_state().members.size() > kMaxHandshakeWindow) return;
   for (const ClusterNode& member : context_.directory.get_state().members) {
     if (member.role == NodeRole::kGateway && member.name != context_.self.name)
       context_.endpoint.open_peer_link(member.to_handoff_target(), /*sends_keepalives=*/false);

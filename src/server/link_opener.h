@@ -15,8 +15,6 @@ class LinkOpener {
   // Returns whether the link to `target` is open or opening, if necessary after starting its handshake.
   bool try_open_link(const HandoffTarget& target);
   bool can_start_handshake() const;
-  // Whether a node opens all its links when it starts.
-  bool is_cluster_small() const;
   // Call it once in each loop iteration.
   void collect_finished_handshakes();
 

@@ -205,21 +205,5 @@ TEST_F(PacingTest, LinksOpenShortlyBeforeTheirScheduledMoves) {
   EXPECT_LE(count_open_links(), 6);
 }
 
-TEST_F(PacingTest, GatewayOpensItsLinksOnceADrainWouldNeedNearlyAll) {
-  start_cluster(kGatewayCount);
-  while (terminals_.size() + 1 < 3 * nodes_.size()) log_on(choose_account(0));
-  run_for(3s);
-  EXPECT_EQ(count_open_links(), 0);
-
-  get_gateway(1).is_cut_off = true;
-  log_on(choose_account(0));
-  run_for(3s);
-  EXPECT_EQ(count_open_links(), kGatewayCount - 2);
-
-  const std::uint64_t datagram_count = get_statistics(get_gateway(2)).datagrams_received;
-  run_for(11s);
-  EXPECT_EQ(get_statistics(get_gateway(2)).datagrams_received, datagram_count);
-}
-
 }  // namespace
 }  // namespace hst::server
