@@ -189,7 +189,8 @@ class ReplicatedStore : public DeliveryStore {
   // `failover_timeout` is its client's, or zero for kFence. Idempotent.
   virtual DeliveryAnswer answer_query(const OwnershipId& ownership, ObservedPositions positions,
                                       QueryKind query, Duration failover_timeout) = 0;
-  // Whether this node has had a message from the owner of that log within `max_age`.
+  // Whether this node has had a message from the owner of that log within `max_age`. Those of an owner that
+  // has ceased to answer this node do not count.
   virtual bool is_owner_active(Incarnation /*log*/, Duration /*max_age*/) const { return false; }
   // Fences the predecessor and commits its successor. Of all granted requests for one predecessor, at most
   // one ever has a committed activation. Idempotent.

@@ -63,8 +63,10 @@ class OwnerMonitor {
   bool is_suspicion_confirmed() const { return has_suspicion() && is_lost(suspicion_silence_); }
   bool is_lost(Duration min_silence) const { return context_.peers.is_lost(owner_, log_, min_silence); }
   bool is_active(Duration max_age) const {
-    return owner_.get_incarnation() == log_ &&
-           owner_.get_receive_time() > context_.schedule.get_time() - max_age;
+    const TimePoint now = context_.schedule.get_time();
+    // An owner that receives nothing still sends, so its silence can be longer than its last message's age.
+    return owner_.get_incarnation() == log_ && owner_.get_receive_time() > now - max_age &&
+           owner_.get_receive_time() <= now - context_.peers.get_silence(owner_);
   }
   bool is_reachable() const { return context_.peers.is_responsive(owner_) && !is_lost(get_min_silence()); }
   bool has_failed() const { return is_lost(context_.config.member_timeout); }

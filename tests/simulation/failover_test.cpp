@@ -258,6 +258,16 @@ TEST(FailoverTest, OwnerThatSendsButReceivesNothingIsFenced) {
   EXPECT_EQ(history.get_resume_count(), 1U);
 }
 
+TEST(FailoverTest, PingsOfAnOwnerThatReceivesNothingDoNotOutlastALongTimeout) {
+  constexpr Duration kTimeout = 3s;
+  Testbed testbed(make_replicated_config(kTimeout));
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(2, 5s));
+  testbed.run_for(1s);
+  history.allow_failure();
+  testbed.get_network().cut_link(kAnyHost, testbed.source.get_index(), 25s);
+  EXPECT_LE(to_seconds(measure_max_delay(testbed, history)), to_seconds(kTimeout + 2s));
+}
+
 TEST(FailoverTest, LossBetweenServersAddsLessThanOneRtt) {
   for (std::uint64_t seed = 1; seed <= 20; ++seed) {
     TestbedConfig config = make_replicated_config();
