@@ -57,7 +57,10 @@ def find_account_violations(history: AccountHistory) -> Iterator[str]:
     if max(numbers, default=0) > len(history.logged_orders):
         yield f"a reply had the number {max(numbers)}, which counts an unsaved order"
     logged_counts = Counter(order.split()[0] for order in history.logged_orders)
+    feed_numbers = {order: number for number, order in enumerate(history.logged_orders, start=1)}
     for connection, replies in history.replies.items():
+        if replies != [feed_numbers.get(f"{connection} {index}") for index in range(len(replies))]:
+            yield f"the feed has the orders of {connection} out of the account's order"
         if replies != sorted(replies):
             yield f"the state of {connection} went back"
         if len(replies) > logged_counts[connection]:

@@ -27,6 +27,7 @@ class AccountChecksTest(unittest.TestCase):
             "counts None orders": replace(HISTORY, final_count=None),
             "an unsaved order": replace(HISTORY, replies={"a": [1, 6]}),
             "went back": replace(HISTORY, replies={"a": [3, 1]}),
+            "account's order": replace(HISTORY, logged_orders=["b 0", "a 0", "a 1", "b 1", "c 0"]),
             "2 replies to 1": replace(HISTORY, replies={"c": [4, 5]}, results={}),
             "no prefix": replace(HISTORY, logged_orders=["a 1", "b 0", "a 0", "b 1", "c 0"]),
             "each of 3 orders": replace_result(0, ""),
