@@ -24,7 +24,7 @@ Now each move has its own scheduled time, which a pause shifts, and that wait co
 | New, with that day's other changes | 79, 14, 81 | 3.9, 3.1, 4.0 |
 
 The target of 50 ms was met once. In the two other runs, the p99 of all orders was 71 and 73 ms. On 42 machines, with a limit of 6 s, the drain took 5.5 to 6.2 s: their ordinary delay already fills the window.
-Its p99 delay was 93 to 294 ms there, against 126 to 149 without the pace, and followed that of all orders. **So the pace showed no gain on separate machines**, where one gateway at a time was drained.
+Its p99 delay was 93 to 294 ms there, against 126 to 149 without the pace, and followed that of all orders. **So the pace showed no gain on separate machines**, where only 3,330 connections moved.
 
 ## First contact
 

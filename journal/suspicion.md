@@ -3,7 +3,7 @@
 ## Problem
 
 In an overload every answer is late. Each terminal then queried two members and its owner, and started a TLS handshake. The members are gateways with the same overload, so the queries sustained it.
-Members shed seven of eight queries, and a client without a reply never backed off.
+Only one query in eight got a reply, and a client without a reply never backed off.
 
 Unless stated, figures are from `hst_load`, with 4 or 8 seeds. The *overload* case is `recovery --cpu-spread 0 --network-cost 0.000092 --fault 5 --tail 4`, whose gateways are 99% busy before the loss.
 Its goodput varies by about 5 points between seeds, so smaller differences are no evidence.
