@@ -18,25 +18,38 @@ Figures are from `hst_load` with 4 or 8 pooled seeds, unless they say otherwise.
 | Its datagrams per order: clean, at 30% loss, in the 2 s after it | 3.8, 15.1, 5.6 | 3.5, 9.3, 4.1 |
 | Its p99 of all algorithmic orders | 15 | 26 |
 | `venue_loss_1` | 3.5 | 3.6 |
-| `venue --burst-duration 0.005` | 137 | 163 |
+| `venue --burst-duration 0.005` | 137 | 162 |
+| `drain --gateways 30 --cores 2`, saturated: handoff delay, duration | 612, 703 | 765, 1,076 |
 | `machines --machine-stalls 0.25 --spare-gateways 55 --server-machines 20 --fault 2`: all, algorithmic; datagrams per order | 154, 99; 23.5 | 70, 144; 14.0 |
-| `recovery --cpu-spread 0 --network-cost 0.000092 --fault 3`, saturated before the loss: goodput | 72% | 76% |
+| `recovery --cpu-spread 0 --network-cost 0.000092 --fault 3`, saturated before the loss: goodput | 72% | 76%; 86% once servers also reported their commit backlog |
 
 The gain for quiet terminals is paid for by busy ones, which now have one copy on a short path and none behind a queue. Their tail is longer.
 
-Real processes ran alternately with 2217f52b on a host with a load average of 66 to 380, so only the datagrams are reliable. The new build has the other changes of that day too.
+Real processes ran alternately with 2217f52b on a host with a load average of 33 to 380, so only the datagrams are reliable. The new build has the other changes of that day too.
 
 | A third of `venue` | 2217f52b | After |
 |---|---|---|
-| p99 handoff delay | 294, 89, 100 | 50, 39, 213. One earlier run on an idle host: 18 |
+| p99 handoff delay, at a load average of 66 to 380 | 294, 89, 100 | 50, 39, 213 |
+| The same at 33 to 38 | 67, 88, 74 | 64, 27, 28. One earlier run with idle cores: 18 |
 | Thousand datagrams in the run, with 8 s of orders and 4 s of loss | 1,140, 1,324, 1,261 | 907, 937, 874 |
 | Four gateways with 0.19 cores each, 5 s of loss: goodput | 40, 60, 44%, already overloaded before the loss | 50, 58, 69% |
 | Seconds from the end of that loss until p99 is below 500 ms | 6.4, 7.7, 5.1 | 2.1, 0.8, 0.5 |
 
+`lossy_drain` passed once with each build, with the same p99 delay (36) and duration (194 and 202), and 14% fewer datagrams. An earlier run of the new build missed its limits while other work took all cores.
+`paused_source` and `chained_bulk` passed once. The target of 7 ms at 1% loss was not confirmed with real processes, because the host was never quiet enough.
+
+## On 42 machines, the price was wrong
+
+Two alternating runs each of the wide lossy drain had these p99 handoff delays: 300 and 171 ms with the paced drain and the old budget, and **499 and 283 ms** with this one, despite 22% fewer datagrams.
+The plain UDP round trip there was 2.5 ms at p50 and 25 to 45 ms at p99, because of other tenants and not of our rate. Pricing that excess removed copies that would have helped.
+
+The simulator had predicted the opposite for all terminals, though not for the algorithmic ones. Its stalls last at most 16 ms, and were never fitted to those round trips. Fit them first. The price should probably count only a
+standing queue, such as the minimum of the latest samples. In `machines`, a quarter of the price for busy senders gave the algorithmic terminals 82 ms instead of 127, for 4% more datagrams.
+
 ## The simulator's machines
 
 Each machine has one FIFO queue for all datagrams of its hosts, with a cost for each and random stalls. With 3 us, the release's unpaced drain in `machines` has 112 ms, and 42 real machines had 126 to 149. With 6 us it has 930 ms:
-the terminals' two machines saturate. That resembles the collapsed real runs, but nothing proves the same cause. The new budget alone did not prevent it (910 ms); the paced drain does.
+the terminals' two machines saturate. That resembles the collapsed real runs, but nothing proves the same cause. The new budget alone did not prevent it (910 ms). With the paced drain, a run with half of the spare gateways did not collapse.
 
 ## Each change by itself
 
