@@ -40,7 +40,7 @@ struct HandoffTarget {
   std::string name;              // The name in the target's certificate; empty accepts any cluster server.
   SocketAddress peer_address;    // Where this server reaches the target.
   SocketAddress public_address;  // Where the client reaches the target.
-  // If positive, the target refuses with kOverloaded while a commit of its own has been waiting this long.
+  // If positive, the target refuses with kOverloaded while a commit of its own is overdue by this much.
   Duration max_commit_lag{};
 };
 

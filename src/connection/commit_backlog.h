@@ -20,7 +20,13 @@ class CommitBacklog {
   Duration get_delay(TimePoint now, Duration oldest_wait) const {
     const Duration wait = std::min(latest_commit_time_, oldest_wait);
     if (wait <= kToleratedWait) return 0s;
-    return std::clamp<Duration>(wait - kToleratedWait - 2 * (floor_ + get_drift(now)), 0s, kMaxDelay);
+    return std::min(get_lag(now, wait - kToleratedWait), kMaxDelay);
+  }
+
+  // The part of `wait` that the members' distance does not explain. Before the first commit, that is all.
+  Duration get_lag(TimePoint now, Duration wait) const {
+    if (floor_ == Duration::max()) return wait;
+    return std::max<Duration>(wait - 2 * (floor_ + get_drift(now)), 0s);
   }
 
  private:

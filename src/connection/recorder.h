@@ -65,6 +65,9 @@ class Recorder {
   Duration get_backlog_delay(TimePoint now) const {
     return batches_.empty() ? 0s : backlog_.get_delay(now, now - batches_.front().submit_time);
   }
+  Duration get_commit_lag(TimePoint now) const {
+    return batches_.empty() ? 0s : backlog_.get_lag(now, now - batches_.front().submit_time);
+  }
   std::uint64_t get_committed_position() const { return committed_position_; }
   // Null unless the store is replicated.
   ReplicatedStore* get_replicated_store() const { return replicated_store_; }

@@ -384,8 +384,7 @@ std::optional<Reason> PeerRouter::check_offer(const OfferMessage& offer) const {
   if (!context_.can_issue_tickets())
     return Reason(ReasonCode::kStorageUnavailable, "the target has no log group yet");
   if (!context_.recorder.can_commit()) return get_storage_refusal();
-  if (offer.max_commit_lag > 0s &&
-      context_.recorder.get_wait_start_time() <= context_.now - offer.max_commit_lag)
+  if (offer.max_commit_lag > 0s && context_.recorder.get_commit_lag(context_.now) >= offer.max_commit_lag)
     return Reason(ReasonCode::kOverloaded, "the target's commits lag by more than max_commit_lag");
   if (context_.is_at_connection_limit() || offers_.get_size() >= context_.config.max_connections)
     return Reason(ReasonCode::kConnectionLimit, "the target has reached max_connections");

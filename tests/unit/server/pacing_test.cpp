@@ -133,6 +133,19 @@ TEST_F(LaggingTargetTest, DrainEndsIfAllTargetsLag) {
   EXPECT_EQ(get_gateway(0).server->get_connection_count(), 0);
 }
 
+TEST_F(PacingTest, TargetWhoseCommitsAlwaysTakeLongAcceptsItsShare) {
+  is_replicated_ = true;
+  start_cluster(3);
+  for (TestNode& node : nodes_) node.disk->set_sync_delay([] { return 400ms; });
+  log_on_to_first_gateway(20);
+  TestTerminal& trader = log_on(choose_account(1));
+  run_for(5s);
+  trader.write_text("add a\n");
+  run_for(310ms);
+  run_move(get_gateway(0), {.duration = 10ms});
+  EXPECT_GT(get_gateway(1).server->get_connection_count(), 5);
+}
+
 TEST_F(PacingTest, OfferOutlastsPrepareTimeoutWhileItsQueueAdvances) {
   server_endpoint_config_.prepare_timeout = 10ms;
   start_cluster(2);
