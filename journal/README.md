@@ -7,6 +7,7 @@ Each file records one decision: the problem, the options with their measurements
 |---|---|
 | [account-convergence](account-convergence.md) | Keeping an account on its gateway |
 | [account-order-in-the-feed](account-order-in-the-feed.md) | The order of an account's records in the feed |
+| [account-search](account-search.md) | A bounded search for an account |
 | [accounts](accounts.md) | Accounts |
 | [af-xdp](af-xdp.md) | AF_XDP beside the kernel's socket |
 | [assumptions-review](assumptions-review.md) | Review of assumptions and cryptography |
@@ -24,7 +25,9 @@ Each file records one decision: the problem, the options with their measurements
 | [commit-path](commit-path.md) | The cost of a commit with three copies |
 | [compaction](compaction.md) | Compaction |
 | [control-timeout](control-timeout.md) | When a node counts as unreachable |
+| [controller-directory](controller-directory.md) | One record of the directory |
 | [controller-model](controller-model.md) | The controller's records, model-checked |
+| [cost-follows-work](cost-follows-work.md) | Costs that grew with the cluster |
 | [cryptography-cost](cryptography-cost.md) | Cost of the handshake and the key schedule |
 | [cutover-latency](cutover-latency.md) | The stall of a cutover |
 | [delay-signal](delay-signal.md) | One delay signal and one scheduler |
@@ -33,6 +36,7 @@ Each file records one decision: the problem, the options with their measurements
 | [directory-migration](directory-migration.md) | Migrating the directory |
 | [directory](directory.md) | How a drain mark reaches the nodes |
 | [drain-overload](drain-overload.md) | Overload during a lossy drain |
+| [drain-pacing](drain-pacing.md) | The pace of a drain |
 | [drain-tail](drain-tail.md) | The slowest handoffs of a lossy drain |
 | [endpoint-durability](endpoint-durability.md) | Who makes a record durable |
 | [exchange-example](exchange-example.md) | Orders and fills between a gateway and a matching engine |
@@ -60,6 +64,7 @@ Each file records one decision: the problem, the options with their measurements
 | [host-names](host-names.md) | Host names and multihomed hosts |
 | [idle-memory](idle-memory.md) | Memory of an idle connection |
 | [independent-audit](independent-audit.md) | Independent audit |
+| [independent-check-of-the-redesign](independent-check-of-the-redesign.md) | An independent check of the redesign |
 | [index-memory](index-memory.md) | Memory and disk bounds of the delivery log |
 | [journal-and-chunks](journal-and-chunks.md) | Proposal: the journal and chunks |
 | [language-bindings](language-bindings.md) | C and Python APIs |
@@ -73,6 +78,7 @@ Each file records one decision: the problem, the options with their measurements
 | [mtu-black-hole](mtu-black-hole.md) | Detecting a lower path MTU |
 | [node-limits](node-limits.md) | What a node does at its limits |
 | [node-memory](node-memory.md) | Node memory under faults |
+| [one-wakeup-per-commit](one-wakeup-per-commit.md) | One wake-up for each commit |
 | [order-path](order-path.md) | CPU per order with 10,000 connections |
 | [orphaned-logs](orphaned-logs.md) | Final offsets that stayed unknown without a second lost disk |
 | [overload-control](overload-control.md) | Overload control |
@@ -81,6 +87,7 @@ Each file records one decision: the problem, the options with their measurements
 | [peer-review](peer-review.md) | Review of the benchmark peers |
 | [placement](placement.md) | Placement cost |
 | [redundancy-budget](redundancy-budget.md) | One timeout, one loss estimate and one redundancy budget |
+| [redundancy-under-congestion](redundancy-under-congestion.md) | Redundancy that cannot sustain its own loss |
 | [release-figures](release-figures.md) | The figures of release e07677a |
 | [release-regressions](release-regressions.md) | Regressions against release 0.1.0 |
 | [repair-cost](repair-cost.md) | The CPU cost of loss repair |
@@ -100,10 +107,12 @@ Each file records one decision: the problem, the options with their measurements
 | [session-events](session-events.md) | Ending a session that nobody owns |
 | [simulator-failover](simulator-failover.md) | Checking commits, fences and resumes in simulation |
 | [simulator](simulator.md) | Reaching every handoff transition in simulation |
+| [slow-members](slow-members.md) | Replacing a member that lags |
 | [soak-results](soak-results.md) | What the soaks reported (open) |
 | [socket-calls](socket-calls.md) | recvmmsg and sendmmsg, io_uring or AF_XDP |
 | [stored-data-faults](stored-data-faults.md) | Wrong clocks, foreign directories and volatile caches |
 | [structure-review](structure-review.md) | Structure review |
+| [suspicion](suspicion.md) | What a suspicion costs |
 | [sync-worker](sync-worker.md) | The sync worker, and one physical log for all groups |
 | [tcp-fairness](tcp-fairness.md) | Sharing a queue with TCP |
 | [terminal-simulator](terminal-simulator.md) | One socket per simulated terminal |

@@ -1,7 +1,7 @@
 # Strictness of the tests since 2217f52b
 
 A model that wrote none of the changes read every removed or changed line of `git diff -M b69bdde8 main -- tests sim scenarios model`. b69bdde8 itself changes only paths.
-The question for each test was whether the promise that it protected is still tested as strictly. No scenario file or model lost a line, and no seed changed.
+The question for each test was whether the promise that it protected is still tested as strictly. No scenario file or model lost a line, and no test got another seed. The `server` and `accounts` suites draw differently for the same seeds, and check more.
 
 ## Weaker, and restored
 
@@ -22,7 +22,8 @@ The question for each test was whether the promise that it protected is still te
 |---|---|---|
 | `OverloadedDrainTest.DoesNotIdleBehindDistantClients` | The limit rose from 3.5 to 4.5 s | A default drain is now paced over 3 s instead of 0.6, so this drain is slower by design, and the changelog says so. The allowance beyond the schedule fell from 2.9 to 1.5 s, and the defect behind the test took 6.4 s. An explicit duration of 0.6 s is no substitute: it took 3.8 s, with a p99 of 2.1 s |
 | `FirstMovesOfAnUnpacedDrainStartTogether` | Deleted | Four tests of the new pace replace it |
-| The simulator's "it cannot resume" | It excuses a terminal that missed a shutdown's CLOSE | Only if the server's history shows that this connection's session ended as `kClosedLocally` in a run with a shutdown. A terminal that received the CLOSE was always excused |
+| `GatewayOpensItsLinksOnceADrainWouldNeedNearlyAll` | Deleted with the background pass | `LinksOpenShortlyBeforeTheirScheduledMoves` tests its replacement |
+| The simulator's "it cannot resume" | It excuses a terminal that missed a shutdown's CLOSE, which [2217f52b fails too](bugs/unseen-shutdown-close.md) | That close is documented. The excuse applies only if the server's history shows that this connection's session ended as `kClosedLocally` in a run with a shutdown. A terminal that received the CLOSE was always excused |
 | `ResumeQuorumTest` | Picks one of 12 connections | The first member depends on the connection ID. The faults and assertions are the same |
 | Starts and drains while etcd is down | They now wait or fail | The documented price of reading before serving. The tests still require that orders, logons and handoffs continue, and now also without the controller |
 | `CtlFailsIfANodeCannotSaveTheChange` | `revoke` instead of `drain` | A restarted node gets its mark from the controller, which `AnAcknowledgedChangeSurvivesACrash` tests with a crash of every process |
@@ -31,6 +32,7 @@ The question for each test was whether the promise that it protected is still te
 | Upgrades count connections with orders | A logon during the stop can fail | Every byte is still compared, and every failed logon needs a final offset |
 | `test_undrain_clears_the_state_of_a_removed_gateway` | The removal itself clears it | The test now also adds the node again and moves an account there |
 | `OldDiskWithTombstonesOfAnEarlierRelease...`, `HandoffFixture` | They produce the earlier release's state without a store version | The same state and assertions |
+| `SeveralHostsShareARunAndOneResumes` | Each host's output is searched for its own restarted node | Both restarts are still awaited |
 | `RedundancyBudgetTest` | New inputs, five more rows | The expected values of the eight earlier rows are the same |
 | `faults_test` | Four shards of 8 cores instead of one serial run | The same scenarios, with less spare CPU |
 | `hst_load`'s traders | A probe order at each PREPARE | More load, as in `hst terminals` |
