@@ -50,8 +50,7 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
 
 void ClientConnection::handle_cleartext_packet(const HandshakePacket& packet) {
   if (!handshake_) return context_.count_drop(DropReason::kDuplicate);
-  keepalive_.record_packet();
-  handshake_->handle_packet(packet);
+  if (handshake_->handle_packet(packet)) keepalive_.record_packet();
   open_channel_if_complete();
 }
 

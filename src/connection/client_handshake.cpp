@@ -22,18 +22,22 @@ ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const So
   timeout_.start(timeout);
 }
 
-void ClientHandshake::handle_packet(const HandshakePacket& packet) {
-  if (packet.id.token != stream_.get_identity().id.token) return;
+bool ClientHandshake::handle_packet(const HandshakePacket& packet) {
+  if (packet.id.token != stream_.get_identity().id.token || stream_.is_from_other_handshake(packet))
+    return false;
   is_deferred_ = false;
   const bool was_complete = is_complete();
   cookie_ = packet.cookie;
   stream_.handle_packet(context_.now, packet);
   timer_.end_backoff(context_.now, get_timeout());
+  // A restarted server may have reused the route, and answers each Finished that it cannot verify.
+  if (was_complete) return false;
   remaining_flight_count_ = std::max(remaining_flight_count_, profile_.max_answered_flight_count);
-  if (!is_complete() || was_complete) return;
+  if (!is_complete()) return true;
   timer_.start();
   // The server of a resume is now a possible owner, whose silence the connection detects.
   if (resume_point_) timeout_.stop();
+  return true;
 }
 
 void ClientHandshake::handle_packet(const RetryPacket& packet) {

@@ -11,7 +11,8 @@ class ClientHandshake {
                   const std::string& server_name, const ConnectionProfile& profile,
                   const ClientParameters& parameters, Duration timeout);
 
-  void handle_packet(const HandshakePacket& packet);
+  // Returns whether `packet` shows that the server can still complete this handshake.
+  bool handle_packet(const HandshakePacket& packet);
   void handle_packet(const RetryPacket& packet);
   // Returns whether `packet` belongs to this handshake.
   bool handle_packet(const BusyPacket& packet);

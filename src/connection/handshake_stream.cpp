@@ -18,11 +18,7 @@ HandshakeStream::HandshakeStream(std::unique_ptr<Handshake> handshake, const Han
 }
 
 void HandshakeStream::handle_packet(TimePoint now, const HandshakePacket& packet) {
-  if (next_packet_.is_from_client) {
-    // A server that has forgotten the handshake answers a duplicate with a different flight.
-    if (next_packet_.received_size > 0 && packet.server_route != next_packet_.server_route) return;
-    next_packet_.server_route = packet.server_route;
-  }
+  if (next_packet_.is_from_client) next_packet_.server_route = packet.server_route;
   peer_timestamp_origin_ = now - packet.timestamp;
   if (timestamp_origin_ && packet.echoed_timestamp > 0s) {
     rtt_ = std::clamp<Duration>(now - *timestamp_origin_ - packet.echoed_timestamp, 1us, rtt_.value_or(1s));

@@ -18,6 +18,12 @@ class HandshakeStream {
     return packet.offset <= next_packet_.received_size &&
            packet.offset + packet.data.size() > next_packet_.received_size;
   }
+  // A server that has forgotten the handshake answers a duplicate ClientHello with a different flight.
+  bool is_from_other_handshake(const HandshakePacket& packet) const {
+    return next_packet_.is_from_client && next_packet_.received_size > 0 &&
+           packet.server_route != next_packet_.server_route;
+  }
+  // Requires !is_from_other_handshake(packet).
   void handle_packet(TimePoint now, const HandshakePacket& packet);
   // Sends what the peer lacks, in datagrams of together at most `size_limit` bytes.
   void send_output(EndpointContext& context, const SocketAddress& destination, const MacField& cookie,

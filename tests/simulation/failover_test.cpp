@@ -138,6 +138,28 @@ TEST(FailoverTest, ResumeFailsPromptlyIfItsMemberHasForgottenTheHandshake) {
   EXPECT_TRUE(testbed.take_event<Closed>(testbed.client, resumed_handle));
 }
 
+TEST(FailoverTest, ResumeFailsPromptlyIfItsRestartedMemberAnswersADuplicateClientHello) {
+  ScriptedTestbed testbed(make_replicated_config());
+  Endpoint& client = testbed.client.get_endpoint();
+  const ConnectionHandle handle =
+      client.connect(testbed.source.get_target().public_address, {}, {kFailoverTimeout});
+  testbed.run_for(1s);
+  testbed.source.kill_process();
+  testbed.start_capture();
+  write_text(testbed.client, handle, "order");
+  const auto state = testbed.wait_for_event<FinalOffsetResolved>(testbed.client).resume_state;
+  ASSERT_NE(state, nullptr);
+  testbed.run_for(kRtt);
+  for (Host* member : {&testbed.target, &testbed.third_server})
+    member->crash_process(10ms, DiskFault::kPowerLoss);
+  testbed.run_for(200ms);
+  testbed.replay_capture();
+  testbed.run_for(kRtt);
+  const ConnectionHandle resumed_handle = client.resume(*state);
+  testbed.run_for(2s);
+  EXPECT_TRUE(testbed.take_event<Closed>(testbed.client, resumed_handle));
+}
+
 TEST(FailoverTest, FinishBeforeTheEventOfAnAbortedHandoffKeepsTheStateResumable) {
   ScriptedTestbed testbed(make_replicated_config());
   Endpoint& client = testbed.client.get_endpoint();
