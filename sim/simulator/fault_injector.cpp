@@ -198,6 +198,10 @@ void FaultInjector::cut_link(const Host& host, HostIndex peer) {
   HostIndex sender = host.get_index();
   if (sender == peer) return;
   const Duration duration = draw_outage();
+  const std::size_t server_count = simulation_.get_servers().size();
+  if (peer != kAnyHost && (sender < server_count) != (peer < server_count))
+    placement_retry_time_ =
+        std::max(placement_retry_time_, simulation_.get_time() + duration + duration * 2 / 3);
   if (random_.draw_bool(0.5)) std::swap(sender, peer);
   simulation_.get_network().cut_link(sender, peer, duration);
   if (random_.draw_bool(0.5)) simulation_.get_network().cut_link(peer, sender, duration);

@@ -25,6 +25,9 @@ class FaultInjector {
   // Must be called for each new connection.
   void register_connection(ConnectionHistory& history) const;
   JustifiedFailures get_justified_failures() const;
+  // An account backs off from its placement while a terminal cannot reach it, for less than two thirds of
+  // the time that the cut has lasted. By this time, it has tried again after each such cut.
+  TimePoint get_placement_retry_time() const { return placement_retry_time_; }
   // Runs until the last pause, cut or downtime has ended, and for `margin` after each that is pending.
   void wait_for_recovery(Duration margin);
 
@@ -91,6 +94,7 @@ class FaultInjector {
   Duration total_stall_{};
   std::size_t stall_count_ = 0;
   TimePoint recovery_time_;
+  TimePoint placement_retry_time_;
   bool has_server_outage_ = false;
   bool has_corrupted_disk_ = false;
 

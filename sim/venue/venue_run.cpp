@@ -199,7 +199,9 @@ class VenueRun {
   }
 
   void verify_convergence() {
-    const TimePoint deadline = simulation_.get_time() + kConvergenceTimeout;
+    const TimePoint start_time = simulation_.get_time();
+    const TimePoint deadline = std::max(start_time + kConvergenceTimeout,
+                                        has_accounts_ ? faults_.get_placement_retry_time() : start_time);
     simulation_.run_for(1s);  // Every node has the directory now.
     const auto is_unpinned = [&](const SessionHistory& session) {
       return session.host < history_.admission_node_count ||
@@ -207,7 +209,7 @@ class VenueRun {
     };
     while (!venue_.describe_misplaced_sessions(is_unpinned).empty()) {
       SIM_REQUIRE(simulation_.get_time() < deadline, "convergence: incomplete after {} s{}",
-                  to_seconds(kConvergenceTimeout), venue_.describe_misplaced_sessions(is_unpinned));
+                  to_seconds(deadline - start_time), venue_.describe_misplaced_sessions(is_unpinned));
       simulation_.run_for(500ms);
     }
     const TimePoint rebalance_time = simulation_.get_time();
