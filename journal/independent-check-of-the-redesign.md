@@ -37,6 +37,7 @@ No order was lost, repeated or out of order, no end was missing or repeated, and
 | Three or more nodes killed, or hidden from the clients | 6, 6 |
 
 Among the runs, three had 30% loss, six had retention, two had three shares and a consumer with `--skip-missing`, one had five copies, and nine had faults of controllers: five on SQLite and four on etcd.
+Three more runs at 2ffc8665, after all fixes but that of `rebuild`, had 299,226 orders and 34 faults, and no violation.
 
 | Single case | Result |
 |---|---|
@@ -56,7 +57,7 @@ Among the runs, three had 30% loss, six had retention, two had three shares and 
 | A client that failed behind its FIN ended as `completed`, a logoff. The Python tests showed it | No | Fixed: [session-end-at-close.md](session-end-at-close.md) |
 | A dropped Python writer without unread replies ended as `completed`, 10 of 10 times. The test had covered only unread replies | Yes | Fixed: it sends no FIN |
 | One controller with a disk from before the deletion of all three stopped etcd for good, because each bootstrap had the same IDs | No | Fixed: a token for each bootstrap |
-| With an old store and no other node connected, a revoked operator certificate could run `rebuild --lost`, and its later commands stayed | An old disk admitted it without any command | Open. `rebuild` should need the controller's own key |
+| With an old store and no other node connected, a revoked operator certificate could run `rebuild --lost`, and its later commands stayed | An old disk admitted it without any command | Fixed: `rebuild` also needs the controller's status secret. No rotation changes that, so a copy of the whole credentials directory still suffices |
 | After a crash and restart, a node outside its groups sends claims into its idle link to the dead process until `liveness_timeout`. One of 60 first logons among 100 nodes waited 11 to 23 s, in each of five runs | Yes, 17 s | Open. A ping that is unanswered for `member_timeout` should open a new link |
 | `hst log` once exited with status 1 and named no blocker, on saturated cores with a slow reader | Unknown | Not reproduced in 724 further runs, nor with a slow reader alone |
 

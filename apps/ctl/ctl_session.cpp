@@ -295,8 +295,16 @@ int CtlSession::publish_members() {
 }
 
 int CtlSession::rebuild_store() {
-  const DirectoryResult result = run_command([this](const DirectoryCallback& callback) {
-    controller_.rebuild_store(expand_node_ranges(options_.node_ranges), callback);
+  std::vector<Secret> secrets;
+  for (const ClusterNode& node : cluster_.controllers) {
+    try {
+      secrets.push_back(load_status_secret(cluster_, node.name));
+    } catch (const Error& error) {
+      log_info("a controller's status secret is unavailable", {{"error", error.what()}});
+    }
+  }
+  const DirectoryResult result = run_command([&](const DirectoryCallback& callback) {
+    controller_.rebuild_store(expand_node_ranges(options_.node_ranges), secrets, callback);
   });
   print_count(format_, "revocation_count", result.revocation_count);
   return finish_command();

@@ -103,8 +103,9 @@ class ClusterController {
   // Replaces the members. A node that is neither drained nor in `lost_nodes` cannot be removed.
   void publish_nodes(const std::vector<ClusterNode>& nodes, const NodeNames& lost_nodes,
                      const DirectoryCallback& callback);
-  // Makes a controller that waits for nodes do without `lost_nodes`.
-  void rebuild_store(const NodeNames& lost_nodes, const DirectoryCallback& callback);
+  // Makes a controller that waits for nodes do without `lost_nodes`. One of `status_secrets` must be its own.
+  void rebuild_store(const NodeNames& lost_nodes, const std::vector<Secret>& status_secrets,
+                     const DirectoryCallback& callback);
   // Drops the connection to a node that is known to have exited. Its requests in progress fail.
   void disconnect_node(const std::string& name);
   // Runs the loop until every request has ended, and then disconnects. Call it outside the loop's callbacks.

@@ -281,8 +281,9 @@ void ClusterController::publish_nodes(const std::vector<ClusterNode>& nodes, con
   send_command({.request = controller::PublishNodes{nodes, lost_nodes}}, callback);
 }
 
-void ClusterController::rebuild_store(const NodeNames& lost_nodes, const DirectoryCallback& callback) {
-  send_command({.request = controller::RebuildStore{lost_nodes}}, callback);
+void ClusterController::rebuild_store(const NodeNames& lost_nodes, const std::vector<Secret>& status_secrets,
+                                      const DirectoryCallback& callback) {
+  send_command({.request = controller::RebuildStore{lost_nodes, status_secrets}}, callback);
 }
 
 void ClusterController::run_after_change(

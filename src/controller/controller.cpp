@@ -1,6 +1,7 @@
 #include "controller/controller.h"
 
 #include <fmt/format.h>
+#include <openssl/crypto.h>
 
 #include <bit>
 
@@ -186,10 +187,24 @@ void Controller::handle_command(ClientLink& link, Command command) {
   if (!is_operator(link.identity, config_.settings) ||
       std::holds_alternative<RegisterProcess>(command.request))
     throw_invalid_input("the certificate of {:?} may not issue this command", link.identity.name);
+  auto* const rebuild = std::get_if<RebuildStore>(&command.request);
+  // The audit log must not get them.
+  const auto secrets =
+      rebuild != nullptr ? std::exchange(rebuild->status_secrets, {}) : std::vector<Secret>{};
   write_audit_log("command", {{"operator", link.identity.name},
                               {"key", link.identity.key_fingerprint},
                               {"request", encode_request(command.request).substr(0, kMaxLoggedCommandSize)}});
-  if (const auto* rebuild = std::get_if<RebuildStore>(&command.request); rebuild != nullptr && !is_active()) {
+  if (rebuild != nullptr && !is_active()) {
+    const auto is_own_secret = [this](const Secret& secret) {
+      const std::optional<Secret>& own_secret = config_.endpoint.status_secret;
+      return own_secret && CRYPTO_memcmp(secret.data(), own_secret->data(), secret.size()) == 0;
+    };
+    if (std::ranges::none_of(secrets, is_own_secret)) {
+      return link.channel.send_message(CommandResult{
+          command.id,
+          fmt::format("rebuild needs credentials/nodes/{}.status-secret; run it on that controller's machine",
+                      identity_.name)});
+    }
     term_->lost_nodes = rebuild->lost_nodes;
     if (const std::vector<std::string> names = list_absent_witnesses(); !names.empty()) {
       term_->lost_nodes.clear();

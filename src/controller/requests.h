@@ -31,6 +31,8 @@ struct RegisterProcess {
 // Changes no record. It lets a term answer although `lost_nodes` have not presented their versions.
 struct RebuildStore {
   std::vector<std::string> lost_nodes;
+  // One must be the controller's, because an old store cannot tell whether the operator is revoked.
+  std::vector<Secret> status_secrets;
 };
 
 using Request = std::variant<ChangeDirectory, PublishNodes, RegisterProcess, RebuildStore>;

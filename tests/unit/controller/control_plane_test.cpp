@@ -100,9 +100,13 @@ TEST_F(ControlPlaneTest, LostStoreIsRebuiltFromOneNodeOnceTheOthersAreDeclaredLo
   get_node(2).start_process();
   simulation_.run_for(10s);
   EXPECT_FALSE(is_serving(2));
-  EXPECT_THAT(plane_->run_command({.request = controller::RebuildStore{{"server0"}}}).error,
-              HasSubstr("server1"));
-  EXPECT_EQ(plane_->run_command({.request = controller::RebuildStore{{"server0", "server1"}}}).error, "");
+  const auto rebuild_store = [&](std::vector<std::string> lost_nodes, const Secret& secret) {
+    return plane_->run_command({.request = controller::RebuildStore{std::move(lost_nodes), {secret}}}).error;
+  };
+  const Secret secret = get_controller().get_credentials()->derive_status_secret();
+  EXPECT_THAT(rebuild_store({"server0", "server1"}, Secret{}), HasSubstr("status-secret"));
+  EXPECT_THAT(rebuild_store({"server0"}, secret), HasSubstr("server1"));
+  EXPECT_EQ(rebuild_store({"server0", "server1"}, secret), "");
   plane_->get_disk(0) = {};
   get_node(0).start_process();
   ASSERT_TRUE(simulation_.run_until([&] { return is_serving(0); }, 3s));
