@@ -37,7 +37,8 @@ All six fail on that code, and so does the test of unrelated nodes' messages. Th
 
 `tests/system/scale` runs `wide_lossy_drain.toml` with account state. 2217f52b's program fails that file without accounts, with a p99 handoff duration of 4.2 s against the limit of 2 s.
 Today's passed three runs at 1.0 to 1.2 s while 15 or more cores were idle. It failed two runs, at 2.6 and 2.8 s, when other programs left it 5 to 8 cores.
-Those runs preceded the controller. The one run with it had no idle core, and did not finish in 170 s.
+Those runs preceded the controller. With it, two runs on a saturated machine failed, one with about 22 idle cores failed at 2.15 s, and the last passed at 1.3 s.
+In that run the p99 came from the clean moves that gather the connections on one gateway: 1.3 s, against 0.8 s in the drain. That gateway accepts about 400 new sources at once, so the margin is small.
 Earlier, it failed for two reasons of the test itself. Four proxies could not forward the handshakes of 602 starting nodes, so the runner now plans ten. And 602 nodes prewrote 7.5 GB on one disk, so the file sets smaller segments.
 
 ## What still grows
