@@ -169,13 +169,10 @@ RedundancyBudget SegmentSender::get_budget(Duration queue_delay, bool has_timed_
   // After a timeout, a quiet sender's knowledge of the queue may be stale, so it pays the full price.
   const bool counts_as_busy = is_link || has_timed_out || timeout_count_ > 0;
   const double min_loss_rate = has_timed_out ? RedundancyBudget::kSuspectedLossRate : 0;
-  static const int kMode = getenv("X_MODE") ? atoi(getenv("X_MODE")) : 0;
-  const Duration jitter = kMode == 0 ? 0s : recovery_.get_rtt().get_jitter();
-  const Duration network_delay = kMode == 2 ? 0s : recovery_.get_queue_delay() - kToleratedJitter - 2 * jitter;
   return RedundancyBudget(
       {.loss_rate = std::max(recovery_.get_loss_estimator().get_rate(), min_loss_rate),
-       .base_rtt = (kMode == 2 ? recovery_.get_rtt().get_smoothed() : recovery_.get_base_rtt()) + 4 * jitter,
-       .queue_delay = std::max(queue_delay, network_delay),
+       .base_rtt = recovery_.get_base_rtt(),
+       .queue_delay = std::max(queue_delay, recovery_.get_queue_delay() - kToleratedJitter),
        .message_rate = counts_as_busy ? RedundancyBudget::kBusyMessageRate : message_rate_.get_rate(),
        .carries_batches = is_link});
 }
