@@ -24,6 +24,8 @@ The question for each test was whether the promise that it protected is still te
 | `FirstMovesOfAnUnpacedDrainStartTogether` | Deleted | Four tests of the new pace replace it |
 | `GatewayOpensItsLinksOnceADrainWouldNeedNearlyAll` | Deleted with the background pass | `LinksOpenShortlyBeforeTheirScheduledMoves` tests its replacement |
 | The simulator's "it cannot resume" | It excuses a terminal that missed a shutdown's CLOSE, which [2217f52b fails too](bugs/unseen-shutdown-close.md) | That close is documented. The excuse applies only if the server's history shows that this connection's session ended as `kClosedLocally` in a run with a shutdown. A terminal that received the CLOSE was always excused |
+| The simulator's `convergence` check | With accounts, its 20 s extend to two thirds of a terminal's cut after that cut's end | The limit contradicted a [designed backoff](bugs/convergence-check-and-backoff.md), which is now a known issue. Only cuts above 30 s change it. **Looser than necessary:** such a run extends it for every account, and not only for that terminal's |
+| `SessionEndTest`'s row "finish after the terminal's" | Replaced by the opposite assertion | Both are newer than 2217f52b, and the present one has that release's behavior |
 | `ResumeQuorumTest` | Picks one of 12 connections | The first member depends on the connection ID. The faults and assertions are the same |
 | Starts and drains while etcd is down | They now wait or fail | The documented price of reading before serving. The tests still require that orders, logons and handoffs continue, and now also without the controller |
 | `CtlFailsIfANodeCannotSaveTheChange` | `revoke` instead of `drain` | A restarted node gets its mark from the controller, which `AnAcknowledgedChangeSurvivesACrash` tests with a crash of every process |
