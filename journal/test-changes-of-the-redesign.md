@@ -1,7 +1,7 @@
 # Strictness of the tests since 2217f52b
 
 A model that wrote none of the changes read every removed or changed line of `git diff -M b69bdde8 main -- tests sim scenarios model`. b69bdde8 itself changes only paths.
-The question for each test was whether the promise that it protected is still tested as strictly. No scenario file or model lost a line, and no test got another seed. The `server` and `accounts` suites draw differently for the same seeds, and check more.
+The question for each test was whether the promise that it protected is still tested as strictly. No scenario file or model of 2217f52b lost a line, and no test got another seed. The `server` and `accounts` suites draw differently for the same seeds, and check more.
 
 ## Weaker, and restored
 
@@ -26,6 +26,7 @@ The question for each test was whether the promise that it protected is still te
 | The simulator's "it cannot resume" | It excuses a terminal that missed a shutdown's CLOSE, which [2217f52b fails too](bugs/unseen-shutdown-close.md) | That close is documented. The excuse applies only if the server's history shows that this connection's session ended as `kClosedLocally` in a run with a shutdown. A terminal that received the CLOSE was always excused |
 | The simulator's `convergence` check | With accounts, its 20 s extend to two thirds of a terminal's cut after that cut's end | The limit contradicted a [designed backoff](bugs/convergence-check-and-backoff.md), which is now a known issue. Only cuts above 30 s change it. **Looser than necessary:** such a run extends it for every account, and not only for that terminal's |
 | `SessionEndTest`'s row "finish after the terminal's" | Replaced by the opposite assertion | Both are newer than 2217f52b, and the present one has that release's behavior |
+| `wide_lossy_drain`, which is newer than 2217f52b | Its setup gathers the terminals in six waves, because [one burst failed](bugs/wide-drain-setup-burst.md) | The drain, its loss and its limits are the same, and `drains.connection_count` still requires all 666. **The burst was a real weakness that no test covers now**, so it is a known issue |
 | `ResumeQuorumTest` | Picks one of 12 connections | The first member depends on the connection ID. The faults and assertions are the same |
 | Starts and drains while etcd is down | They now wait or fail | The documented price of reading before serving. The tests still require that orders, logons and handoffs continue, and now also without the controller |
 | `CtlFailsIfANodeCannotSaveTheChange` | `revoke` instead of `drain` | A restarted node gets its mark from the controller, which `AnAcknowledgedChangeSurvivesACrash` tests with a crash of every process |
