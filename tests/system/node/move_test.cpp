@@ -157,18 +157,20 @@ TEST_F(MoveTest, ShutdownWithoutATargetClosesConnectionsBeforeTheDrainTimeout) {
   const Terminal& third_terminal = log_on(choose_account("gateway-3"));
   stop_node("gateway-2", SIGKILL);
   send_command("gateway-3", scenario_node::RefuseHandoffs{1h});
-  const TimePoint start_time = read_clock();
+  const TimePoint first_start_time = read_clock();
   EXPECT_EQ(stop_node("gateway-0", SIGTERM), 0);
+  const Duration first_shutdown_duration = read_clock() - first_start_time;
 
   // For each of the last two gateways, every other one has a drain mark or is shutting down too.
   change_directory({.drain_marks = {{"gateway-0", true}, {"gateway-2", true}}});
+  const TimePoint second_start_time = read_clock();  // The change has waited for the killed node.
   for (const char* name : {"gateway-1", "gateway-3"})
     send_command(name, scenario_node::RefuseHandoffs{1h});  // No connection moves between the two signals.
   nodes_.at("gateway-3").get_process().send_signal(SIGTERM);
   EXPECT_EQ(stop_node("gateway-1", SIGTERM), 1);
   EXPECT_EQ(wait_for_exit("gateway-3"), 1);
   EXPECT_THAT(nodes_.at("gateway-1").read_errors(), HasSubstr("connections that no gateway took: 2"));
-  EXPECT_LT(read_clock() - start_time, MovePolicy{}.timeout / 2);
+  EXPECT_LT(first_shutdown_duration + (read_clock() - second_start_time), MovePolicy{}.timeout / 2);
   EXPECT_EQ(wait_for_close_reason(first_terminal), "the node is shutting down");
   EXPECT_EQ(wait_for_close_reason(second_terminal), "the node is shutting down");
   EXPECT_EQ(wait_for_close_reason(third_terminal), "the node is shutting down");
