@@ -59,7 +59,12 @@ std::string TargetSelector::describe_unavailability(const ClusterNode& gateway) 
 }
 
 void TargetSelector::record_refusal(const std::string& name, const Reason& reason) {
-  refusals_[name] = {context_.get_time(), reason};
+  Refusal& refusal = refusals_[name];
+  // Once a stopping node has closed its log, its endpoint refuses offers for that reason.
+  const bool is_still_stopping = reason.code == ReasonCode::kStorageUnavailable &&
+                                 refusal.reason.code == ReasonCode::kShuttingDown &&
+                                 context_.get_time() - refusal.time < 2 * kRefusalLifetime;
+  refusal = {context_.get_time(), is_still_stopping ? refusal.reason : reason};
 }
 
 const ClusterNode* TargetSelector::find_target(std::string_view account, const MovePlan& plan,
