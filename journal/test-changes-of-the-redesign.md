@@ -27,6 +27,7 @@ The question for each test was whether the promise that it protected is still te
 | The simulator's `convergence` check | With accounts, its 20 s extend to two thirds of a terminal's cut after that cut's end | The limit contradicted a [designed backoff](bugs/convergence-check-and-backoff.md), which is now a known issue. Only cuts above 30 s change it. **Looser than necessary:** such a run extends it for every account, and not only for that terminal's |
 | `SessionEndTest`'s row "finish after the terminal's" | Replaced by the opposite assertion | Both are newer than 2217f52b, and the present one has that release's behavior |
 | `wide_lossy_drain`, which is newer than 2217f52b | Its setup gathers the terminals in six waves, because [one burst failed](bugs/wide-drain-setup-burst.md) | The drain, its loss and its limits are the same, and `drains.connection_count` still requires all 666. **The burst was a real weakness that no test covers now**, so it is a known issue |
+| `MoveTest.ShutdownWithoutATarget...` (2851b45a) | Its 15 s cover the two shutdowns, and no longer the directory change between them | As strict for its promise, by reading. The limit still applies to the sum of both shutdowns, each timed from before its signal, so one wait for the 30 s drain timeout fails it. The faults and other assertions are the same. 2217f52b timed two direct requests there, which never waited for the killed node. **The change now waits up to 6 s for that node**, which this test no longer bounds, so it is a known issue |
 | `ResumeQuorumTest` | Picks one of 12 connections | The first member depends on the connection ID. The faults and assertions are the same |
 | Starts and drains while etcd is down | They now wait or fail | The documented price of reading before serving. The tests still require that orders, logons and handoffs continue, and now also without the controller |
 | `CtlFailsIfANodeCannotSaveTheChange` | `revoke` instead of `drain` | A restarted node gets its mark from the controller, which `AnAcknowledgedChangeSurvivesACrash` tests with a crash of every process |
@@ -39,6 +40,10 @@ The question for each test was whether the promise that it protected is still te
 | `RedundancyBudgetTest` | New inputs, five more rows | The expected values of the eight earlier rows are the same |
 | `faults_test` | Four shards of 8 cores instead of one serial run | The same scenarios, with less spare CPU |
 | `hst_load`'s traders | A probe order at each PREPARE | More load, as in `hst terminals` |
+
+9978740f fixes the [defect](bugs/shutdown-beside-closed-log.md) that the shutdown test found in 5 of 110 runs, and changes no test. A regression would thus pass most runs.
+By reading, each `storage_unavailable` also renews the time of the retained `shutting_down`. If a gateway restarts within 1 s of its last refusal and has no log group yet, it counts as stopping for as long as those refusals continue.
+The other gateway can then close its connections after 5 s instead of waiting for it. This has not been observed. A target that itself answers `shutting_down` after closing its log would need no such inference.
 
 ## Deleted with their mechanism
 
