@@ -98,3 +98,10 @@ when it can. With less, the terminals start one handshake per loop iteration, an
 | `ChainedUpload` | 3 of 3 passed | 1 of 4 passed; the others had about 6,100 orders/s of the required 7,630 |
 
 It was rejected for the last row. Probably the nodes' lower priority yields to the busy loops as well as to the terminals. A busy machine that really has 2 cores gets the second plan.
+
+## Stages side by side
+
+The build, the lint, the fuzzers and the sanitizers' builds only compute, so they now run together: 280 s on 32 cores. The tests follow on an idle machine, and then the sanitizers' tests.
+
+We also ran `faults_test` as four shards of eight cores each. They passed beside each other. But when a shard ended, CTest started other tests beside the rest, and in a whole run their writes raised a plain sync to 173 ms.
+`ChainedUploadWithPausedReader` then had a p99 of 575 ms against its limit of 500. The scenarios therefore run alone again.
