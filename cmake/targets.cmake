@@ -39,8 +39,9 @@ function(hst_add_test name)
     math(EXPR shard_index "${shard} - 1")
     add_test(NAME ${name}_${shard} COMMAND ${HST_TEST_LAUNCHER} $<TARGET_FILE:${name}>)
     # COST starts these long tests first.
-    set_tests_properties(${name}_${shard} PROPERTIES TIMEOUT 900 COST 100 ${test_PROPERTIES}
-                         ENVIRONMENT "GTEST_TOTAL_SHARDS=${test_SHARD_COUNT};GTEST_SHARD_INDEX=${shard_index}")
+    set_tests_properties(${name}_${shard} PROPERTIES TIMEOUT 900 COST 100 ${test_PROPERTIES})
+    set_property(TEST ${name}_${shard} APPEND PROPERTY ENVIRONMENT GTEST_TOTAL_SHARDS=${test_SHARD_COUNT}
+                                                                  GTEST_SHARD_INDEX=${shard_index})
   endforeach()
 endfunction()
 

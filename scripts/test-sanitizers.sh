@@ -43,11 +43,23 @@ trap 'find "$report_directory" -type f -exec cat {} +' EXIT
 export {A,UB,T}SAN_OPTIONS="log_path=$report_directory/report"
 UBSAN_OPTIONS+=:print_stacktrace=1
 
-run_tests asan "${asan_tests[@]}"
+# The sweeps have a low priority, so they use the cores that the tests leave idle.
+run_sweeps() {
+  for suite in transport calls replication machines server accounts; do
+    nice -n 19 build/asan/hst_sim --suite "$suite" --seeds 1-500 --jobs "$(nproc)"
+  done
+}
+
 PATH=$PWD/build/asan:$PATH python3 -B -m tests.system.regression \
   test_nodes_keep_no_descriptor_of_finished_requests test_upgrade_keeps_stored_accounts_session_events_and_cursor
-for suite in transport calls replication machines server accounts; do
-  build/asan/hst_sim --suite "$suite" --seeds 1-500 --jobs "$(nproc)"
-done
-run_tests tsan "${tsan_tests[@]}"
+job_ids=()
+run_tests asan "${asan_tests[@]}" &
+job_ids+=($!)
+run_tests tsan "${tsan_tests[@]}" &
+job_ids+=($!)
+run_sweeps &
+job_ids+=($!)
+failure_count=0
+for job_id in "${job_ids[@]}"; do wait "$job_id" || ((++failure_count)); done
+((failure_count == 0))
 [[ -z $(ls "$report_directory") ]]

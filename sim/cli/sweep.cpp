@@ -5,6 +5,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
+#include <algorithm>
 #include <array>
 #include <cstring>
 #include <memory>
@@ -13,7 +14,9 @@
 namespace hst::sim {
 namespace {
 
-constexpr std::uint64_t kBatchSeedCount = 100;
+constexpr std::uint64_t kMaxBatchSeedCount = 100;
+// Seeds differ in cost, so several batches for each job keep the jobs busy until the end of a sweep.
+constexpr std::uint64_t kBatchesPerJob = 8;
 constexpr unsigned kSeedTimeoutSeconds = 120;
 
 // Shared between a child and the parent, so that `current_seed` survives the child's abort.
@@ -56,10 +59,12 @@ class Sweep {
   explicit Sweep(const SeedRunner& runner) : runner_(runner) {}
 
   SweepResult run_batches(const SweepConfig& config) {
+    const std::uint64_t batch_seed_count = std::clamp<std::uint64_t>(
+        (config.last_seed - config.first_seed) / (config.job_count * kBatchesPerJob), 1, kMaxBatchSeedCount);
     for (std::uint64_t seed = config.first_seed;
          seed <= config.last_seed && result_.failure_count < config.max_failure_count;
-         seed += kBatchSeedCount) {
-      start_batch(seed, std::min(config.last_seed, seed + kBatchSeedCount - 1));
+         seed += batch_seed_count) {
+      start_batch(seed, std::min(config.last_seed, seed + batch_seed_count - 1));
       while (batches_.size() >= config.job_count) collect_batch();
     }
     while (!batches_.empty()) collect_batch();
