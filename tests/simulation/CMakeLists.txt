@@ -1,1 +1,1 @@
-hst_add_test(simulation_test hst_sim_load hst_sim_venue SHARD_COUNT 5)
+hst_add_test(simulation_test hst_sim_load hst_sim_venue SHARD_COUNT 7)

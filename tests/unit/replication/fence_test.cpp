@@ -7,6 +7,20 @@ namespace {
 
 using RestoreMode = sim::MemoryDisk::RestoreMode;
 
+// Process 2 wins an election, and is isolated while the owner commits an order in a later term.
+void elect_and_depose_leader(GroupFixture& group) {
+  Process& leader = group.cluster.get_process(2);
+  group.cluster.get_process(0).is_paused = true;
+  for (int count = 0; count < 20; ++count) {
+    group.workload.query_process(leader, group.ownership, QueryKind::kProbe);
+    group.cluster.run_for(Workload::kQueryInterval);
+  }
+  ASSERT_EQ(leader.log->get_status().election_count, 1U);
+  group.cluster.set_node_isolated(2, true);
+  group.cluster.get_process(0).is_paused = false;
+  ASSERT_TRUE(group.commit_order(100ms));
+}
+
 TEST(FenceTest, ElectionOverlapsTheFailoverTimeout) {
   GroupFixture group;
   group.cluster.kill_node(0);
@@ -296,16 +310,7 @@ TEST(FenceTest, DeposedLeaderAndTwoEmptyDisksGiveNoOffset) {
   for (const Duration second_link_delay : {0s, 1s}) {
     SCOPED_TRACE(second_link_delay.count());
     GroupFixture group;
-    Process& leader = group.cluster.get_process(2);
-    group.cluster.get_process(0).is_paused = true;
-    for (int count = 0; count < 20; ++count) {
-      group.workload.query_process(leader, group.ownership, QueryKind::kProbe);
-      group.cluster.run_for(Workload::kQueryInterval);
-    }
-    ASSERT_EQ(leader.log->get_status().election_count, 1U);
-    group.cluster.set_node_isolated(2, true);
-    group.cluster.get_process(0).is_paused = false;
-    ASSERT_TRUE(group.commit_order(100ms));
+    ASSERT_NO_FATAL_FAILURE(elect_and_depose_leader(group));
 
     for (const std::size_t member : {0, 1}) group.restart_with_empty_disk(member);
     group.cluster.run_for(40s);  // The old links fail, with the messages of the later term.
@@ -417,16 +422,8 @@ TEST(FenceTest, OwnerContinuesAfterBothMembersHaveRestartedWithTheirDisks) {
 
 TEST(FenceTest, ForcedRecoveryAtADeposedLeaderGivesNoOffset) {
   GroupFixture group;
+  ASSERT_NO_FATAL_FAILURE(elect_and_depose_leader(group));
   Process& leader = group.cluster.get_process(2);
-  group.cluster.get_process(0).is_paused = true;
-  for (int count = 0; count < 20; ++count) {
-    group.workload.query_process(leader, group.ownership, QueryKind::kProbe);
-    group.cluster.run_for(Workload::kQueryInterval);
-  }
-  ASSERT_EQ(leader.log->get_status().election_count, 1U);
-  group.cluster.set_node_isolated(2, true);
-  group.cluster.get_process(0).is_paused = false;
-  ASSERT_TRUE(group.commit_order(100ms));
 
   for (const std::size_t member : {0, 1}) group.cluster.kill_node(member);
   group.cluster.run_for(5s);
