@@ -40,8 +40,11 @@ void Catalog::apply_batch(const SegmentHeader& segment, const Batch& batch) {
   last_batch_time_ = header.time;
   next_batch_ = {segment.incarnation, header.position + 1};
   visit_items(batch, [&](const Item& item, std::uint64_t item_offset) {
-    std::visit([&](const auto& details) { apply_item(details, {segment.number, batch.offset, item_offset}); },
-               item);
+    std::visit(
+        [&](const auto& details) {
+          apply_item(details, {segment.number, batch.offset, item_offset});
+        },
+        item);
     if (const auto* facts = std::get_if<LogItem>(&item); facts && facts->end_index > 0) {
       if (Log& log = get_log(facts->log); log.end_time == SystemTime{}) log.end_time = seal_time;
     }
@@ -264,7 +267,9 @@ std::vector<Extent> Catalog::list_last_entries(std::uint64_t number) const {
     entries.emplace_back(extents.back()).range.begin = extents.back().range.end - 1;
   };
   for (const auto& [id, log] : logs_) add_last_entry(log.closed_extents);
-  for (const auto& [id, generation] : generations_) add_last_entry(generation.extents);
+  for (const auto& [id, generation] : generations_) {
+    if (!id.is_pass()) add_last_entry(generation.extents);
+  }
   return entries;
 }
 
@@ -298,7 +303,7 @@ std::vector<LogDescription> Catalog::list_logs() const {
 std::vector<LogDescription> Catalog::list_open_logs(std::set<Incarnation> other_logs) const {
   const std::lock_guard lock(mutex_);
   for (const auto& [id, generation] : generations_) {
-    if (generation.extents.get_end_index() > 0) other_logs.insert(id.log);
+    if (generation.extents.get_end_index() > 0 && !id.is_pass()) other_logs.insert(id.log);
   }
   std::map<std::uint64_t, const Log*> sorted_logs;
   for (const Incarnation id : other_logs) {
@@ -388,7 +393,18 @@ void Catalog::apply_item(const CommitItem& item, Location) {
 
 void Catalog::apply_item(const OpenItem& item, Location) {
   get_log(item.generation.log);
-  generations_.try_emplace(item.generation, Generation{item.begin_index, item.begin_index});
+  Generation& generation =
+      generations_.try_emplace(item.generation, Generation{item.begin_index, item.begin_index}).first->second;
+  if (item.begin_index <= generation.begin_index || item.begin_index > generation.commit_index) return;
+  ++closing_count_;
+  for (Extent extent : generation.extents.list_extents()) {
+    if (extent.range.begin >= item.begin_index) break;
+    extent.range.end = std::min(extent.range.end, item.begin_index);
+    get_log(item.generation.log).closed_extents.insert_extent(extent);
+    recently_closed_extents_[item.generation.log].insert_extent(extent);
+  }
+  generation.extents.erase_range({0, item.begin_index});
+  generation.begin_index = item.begin_index;
 }
 
 void Catalog::apply_item(const StateItem& item, Location) {
@@ -511,7 +527,8 @@ Catalog::Generation* Catalog::find_generation(GenerationId id) {
 
 std::pair<Catalog::GenerationIterator, Catalog::GenerationIterator> Catalog::find_generations(
     Incarnation log) const {
-  return {generations_.lower_bound({log, 0}), generations_.upper_bound({log, UINT64_MAX})};
+  return {generations_.lower_bound({log, 0}),
+          generations_.lower_bound({log, GenerationId::kFirstPassNumber})};
 }
 
 LogDescription Catalog::describe_log(const Log& log) const {

@@ -21,6 +21,11 @@ struct GenerationId {
   Incarnation log;
   std::uint64_t number = 0;  // Zero without replication. An abandoned one is not used again.
 
+  // The storage keeps each pass of `log` as a generation with a number from here on, whose entries are the
+  // parts.
+  static constexpr std::uint64_t kFirstPassNumber = std::uint64_t{1} << 62;
+  bool is_pass() const { return number / kFirstPassNumber == 1; }
+
   auto operator<=>(const GenerationId&) const = default;
   HST_WIRE_FIELDS(log, number)
 };

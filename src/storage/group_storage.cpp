@@ -10,6 +10,7 @@ namespace {
 // Replication stops feeding a slow disk much earlier. This bounds what it appends regardless, such as
 // commits.
 constexpr std::uint64_t kMaxQueuedSize = std::uint64_t{1} << 30;
+constexpr std::uint8_t kPassPartEntryKind = 255;
 
 }  // namespace
 
@@ -24,6 +25,23 @@ GroupStorage::GroupStorage(LogFileSystem& file_system, const DeliveryLogConfig& 
     if (log.is_own && !log.is_replicated())
       add_log_facts(log.log, {node_name_}, log.end_index, log.expired_index);
   }
+  for (RecoveredGeneration& generation : log_.take_recovered_generations()) {
+    if (generation.id.is_pass()) {
+      recover_pass(std::move(generation));
+    } else {
+      generations_.push_back(std::move(generation));
+    }
+  }
+}
+
+// The state of a complete pass is its number of parts.
+void GroupStorage::recover_pass(RecoveredGeneration pass) {
+  next_pass_number_ = std::max(next_pass_number_, pass.id.number + 1);
+  const std::uint64_t part_count = pass.entries.size();
+  if (!std::ranges::equal(pass.state, view_value(part_count))) return release_generation(pass.id);
+  passes_[pass.id.log].complete = pass.id;
+  std::vector<Bytes>& parts = recovered_passes_[pass.id.log] = {};
+  for (Entry& entry : pass.entries) parts.push_back(std::move(entry.data));
 }
 
 DeliveryAnswer GroupStorage::find_unreplicated_delivery(const OwnershipId& ownership,
@@ -55,6 +73,42 @@ void GroupStorage::save_state(GenerationId id, ByteView state) {
 void GroupStorage::append_entry(GenerationId id, std::uint64_t index, const EntryView& entry) {
   if (entry.kind == kSnapshotEntryKind) log_.set_snapshot_size(id, entry.data.size());
   open_batch_.append_item(EntryItem{.generation = id, .index = index, .entry = entry});
+}
+
+void GroupStorage::release_entries(GenerationId id, std::uint64_t end_index) {
+  append_lazy_item(OpenItem{id, end_index});
+}
+
+void GroupStorage::begin_pass(Incarnation log) {
+  Passes& passes = passes_[log];
+  release_pass(passes.running);
+  passes.running = {log, next_pass_number_++};
+  passes.part_count = 0;
+  open_batch_.append_item(OpenItem{*passes.running, 0});
+}
+
+void GroupStorage::append_pass_part(Incarnation log, ByteView part) {
+  Passes& passes = passes_.at(log);
+  append_entry(passes.running.value(), passes.part_count++, {.kind = kPassPartEntryKind, .data = part});
+}
+
+void GroupStorage::end_pass(Incarnation log) {
+  Passes& passes = passes_.at(log);
+  save_state(passes.running.value(), view_value(passes.part_count));
+  release_pass(passes.complete);
+  passes.complete = std::exchange(passes.running, std::nullopt);
+}
+
+void GroupStorage::release_passes(Incarnation log) {
+  auto node = passes_.extract(log);
+  if (!node) return;
+  for (const auto& pass : {node.mapped().complete, node.mapped().running}) {
+    if (pass) append_lazy_item(ReleaseItem{*pass});
+  }
+}
+
+void GroupStorage::release_pass(std::optional<GenerationId>& pass) {
+  if (pass) open_batch_.append_item(ReleaseItem{*std::exchange(pass, std::nullopt)});
 }
 
 std::uint64_t GroupStorage::submit_changes() {

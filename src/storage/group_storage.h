@@ -22,7 +22,11 @@ class GroupStorage {
   // For BasicEntry::time.
   SystemTime get_time() const { return file_system_.get_time(); }
   // In ascending order of `id`. They remain open.
-  std::vector<RecoveredGeneration> take_recovered_generations() { return log_.take_recovered_generations(); }
+  std::vector<RecoveredGeneration> take_recovered_generations() { return std::exchange(generations_, {}); }
+  // The parts of each log's last complete pass. A pass with an unreadable part is absent.
+  std::map<Incarnation, std::vector<Bytes>> take_recovered_passes() {
+    return std::exchange(recovered_passes_, {});
+  }
   const std::vector<std::string>& get_recovery_warnings() const { return log_.get_recovery_warnings(); }
   // As of the start of this process, which is its last.
   const DiskHistory& get_disk_history() const { return log_.get_disk_history(); }
@@ -37,6 +41,16 @@ class GroupStorage {
   void save_state(GenerationId id, ByteView state);
   // Discards the generation's entries from `index` on, and appends a copy of `entry`. It leaves no gap.
   void append_entry(GenerationId id, std::uint64_t index, const EntryView& entry);
+  // Recovery returns `id` from `end_index` on. Requires a mark_committed() for the entries before it.
+  void release_entries(GenerationId id, std::uint64_t end_index);
+
+  // A pass is a sequence of opaque parts. This discards an incomplete pass of `log`.
+  void begin_pass(Incarnation log);
+  void append_pass_part(Incarnation log, ByteView part);
+  // The pass replaces the previous one of `log`.
+  void end_pass(Incarnation log);
+  void release_passes(Incarnation log);
+
   // Starts to sync the changes so far, and returns the durable position from which on they are durable.
   std::uint64_t submit_changes();
 
@@ -92,7 +106,8 @@ class GroupStorage {
   // changes are discarded. It is cheap while there is no failure.
   std::optional<std::string> get_failure() const;
   // An open generation that keeps retention from removing a segment. The caller appends all its entries
-  // again, from its `begin_index` on and in one submission, or releases it. It is cheap while there is none.
+  // again, from its `begin_index` on and in one submission, or releases it. If is_pass(), the caller writes
+  // a new pass. It is cheap while there is none.
   std::optional<GenerationId> poll_rewrite_request();
   // Called on any thread when one of the three functions above, or a read, has a new result. An empty
   // `callback` ends the calls: none is running when this returns.
@@ -109,6 +124,14 @@ class GroupStorage {
   LogSource& get_source() { return log_.get_source(); }
 
  private:
+  struct Passes {
+    std::optional<GenerationId> complete;
+    std::optional<GenerationId> running;
+    std::uint64_t part_count = 0;  // Of `running`.
+  };
+
+  void recover_pass(RecoveredGeneration pass);
+  void release_pass(std::optional<GenerationId>& pass);
   LogItem publish_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
                             std::uint64_t end_index, std::uint64_t expired_index);
   void append_lazy_item(const auto& item);
@@ -117,6 +140,10 @@ class GroupStorage {
   LogFileSystem& file_system_;
   const std::string node_name_;
   PhysicalLog log_;
+  std::vector<RecoveredGeneration> generations_;
+  std::map<Incarnation, std::vector<Bytes>> recovered_passes_;
+  std::map<Incarnation, Passes> passes_;
+  std::uint64_t next_pass_number_ = GenerationId::kFirstPassNumber;
   BatchBuffer open_batch_;
   std::uint64_t submitted_position_;
   std::uint64_t release_position_ = 0;  // Of the last release. UINT64_MAX until that is submitted.

@@ -54,7 +54,8 @@ std::map<GenerationId, Catalog::Generation> ReplaySource::list_open_generations(
     extents.erase_range({extent.range.begin, UINT64_MAX});
     extents.insert_extent(extent);
   }
-  std::erase_if(generations, [&](const auto& entry) { return entry.first.log != log; });
+  std::erase_if(generations,
+                [&](const auto& entry) { return entry.first.log != log || entry.first.is_pass(); });
   return generations;
 }
 

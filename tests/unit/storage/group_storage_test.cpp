@@ -47,6 +47,31 @@ TEST_F(GroupStorageTest, AllGroupsShareOneWriteAndOneSync) {
   EXPECT_EQ(group->get_durable_position(), position);
 }
 
+TEST_F(GroupStorageTest, RecoveryReturnsLastCompletePassAndUnreleasedEntries) {
+  open_first_generation();
+  append_each_byte(kFirst, 0, "abc");
+  group->mark_committed(kFirst, 3);
+  for (const std::string_view part : {"replaced", "complete", "incomplete"}) {
+    group->begin_pass(kLog);
+    group->append_pass_part(kLog, to_bytes(part));
+    if (part != "incomplete") group->end_pass(kLog);
+  }
+  group->release_entries(kFirst, 2);
+  group->flush_changes();
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_storage();
+    EXPECT_EQ(to_text(group->take_recovered_passes().at(kLog).at(0)), "complete");
+    const std::vector<storage::RecoveredGeneration> generations = group->take_recovered_generations();
+    ASSERT_EQ(generations.size(), 1);
+    EXPECT_EQ(generations[0].begin_index, 2);
+    EXPECT_EQ(get_text(generations[0].entries), "c");
+  }
+  group->release_passes(kLog);
+  group->flush_changes();
+  restart_storage();
+  EXPECT_THAT(group->take_recovered_passes(), IsEmpty());
+}
+
 TEST_F(GroupStorageTest, CommitMarkSharesNextSyncOrGetsItsOwn) {
   open_first_generation();
   append_each_byte(kFirst, 0, "a");
