@@ -40,11 +40,8 @@ void Catalog::apply_batch(const SegmentHeader& segment, const Batch& batch) {
   last_batch_time_ = header.time;
   next_batch_ = {segment.incarnation, header.position + 1};
   visit_items(batch, [&](const Item& item, std::uint64_t item_offset) {
-    std::visit(
-        [&](const auto& details) {
-          apply_item(details, {segment.number, batch.offset, item_offset});
-        },
-        item);
+    std::visit([&](const auto& details) { apply_item(details, {segment.number, batch.offset, item_offset}); },
+               item);
     if (const auto* facts = std::get_if<LogItem>(&item); facts && facts->end_index > 0) {
       if (Log& log = get_log(facts->log); log.end_time == SystemTime{}) log.end_time = seal_time;
     }
