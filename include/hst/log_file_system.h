@@ -131,6 +131,10 @@ class LogFileSystem {
 
   // `step` first runs after LogWorker::wake(), and does not throw.
   virtual std::unique_ptr<LogWorker> create_worker(LogWorker::Step step) = 0;
+  // Likewise, for work that yields the CPU and the disk to commits.
+  virtual std::unique_ptr<LogWorker> create_background_worker(LogWorker::Step step) {
+    return create_worker(std::move(step));
+  }
   // The clock of FileStatus::change_time.
   virtual SystemTime get_time() const = 0;
   virtual std::uint64_t generate_random() = 0;

@@ -55,6 +55,9 @@ class ForwardingFileSystem : public LogFileSystem {
   std::unique_ptr<LogWorker> create_worker(LogWorker::Step step) override {
     return base_->create_worker(std::move(step));
   }
+  std::unique_ptr<LogWorker> create_background_worker(LogWorker::Step step) override {
+    return base_->create_background_worker(std::move(step));
+  }
   SystemTime get_time() const override { return base_->get_time(); }
   std::uint64_t generate_random() override { return base_->generate_random(); }
 

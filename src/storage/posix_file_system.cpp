@@ -335,6 +335,10 @@ class PosixFileSystem final : public LogFileSystem {
     return std::make_unique<storage::ThreadWorker>(std::move(step));
   }
 
+  std::unique_ptr<LogWorker> create_background_worker(LogWorker::Step step) override {
+    return std::make_unique<storage::ThreadWorker>(std::move(step), /*is_background=*/true);
+  }
+
   SystemTime get_time() const override { return std::chrono::system_clock::now(); }
 
   std::uint64_t generate_random() override {

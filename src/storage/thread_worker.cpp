@@ -2,10 +2,23 @@
 
 #include <absl/cleanup/cleanup.h>
 #include <pthread.h>
+#include <unistd.h>
 
 #include <csignal>
 
 namespace hst::storage {
+namespace {
+
+// Beside a busy event loop the thread gets a tenth of the core, so it cannot starve. SCHED_BATCH keeps it
+// from preempting the loop when it wakes. Linux derives the I/O priority from the nice value. Both calls
+// affect only this thread.
+void lower_thread_priority() {
+  const sched_param parameters{};
+  ::pthread_setschedparam(::pthread_self(), SCHED_BATCH, &parameters);
+  std::ignore = ::nice(10);
+}
+
+}  // namespace
 
 void ThreadWorker::wake() {
   {
@@ -42,7 +55,8 @@ void ThreadWorker::start_thread() {
 
 void ThreadWorker::run_steps() {
   constexpr Duration kMaxDelay = std::chrono::hours{24};  // A longer one could overflow the deadline.
-  ::pthread_setname_np(::pthread_self(), "hst-log");
+  ::pthread_setname_np(::pthread_self(), is_background_ ? "hst-chunks" : "hst-log");
+  if (is_background_) lower_thread_priority();
   const auto has_work = [&] { return is_woken_ || is_stopped_; };
   std::unique_lock lock(mutex_);
   wake_condition_.wait(lock, has_work);

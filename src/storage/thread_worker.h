@@ -12,7 +12,10 @@ namespace hst::storage {
 // wake().
 class ThreadWorker final : public LogWorker {
  public:
-  explicit ThreadWorker(Step step) : step_(std::move(step)) { start_thread(); }
+  explicit ThreadWorker(Step step, bool is_background = false)
+      : step_(std::move(step)), is_background_(is_background) {
+    start_thread();
+  }
   ~ThreadWorker() override { stop_steps(); }
 
   void wake() override;
@@ -24,6 +27,7 @@ class ThreadWorker final : public LogWorker {
   void run_steps();
 
   const Step step_;
+  const bool is_background_;
   std::mutex mutex_;
   std::condition_variable wake_condition_;
   std::condition_variable idle_condition_;
