@@ -1,5 +1,6 @@
 #include "sim/controller/control_plane.h"
 
+#include "controller/record_kinds.h"
 #include "sim/simulator/violation.h"
 
 namespace hst::sim {
@@ -86,8 +87,11 @@ bool ControlPlane::have_nodes_converged() {
     if (!get_nodes()[node]->get_program<ClientProgram>().get_client().is_subscribed()) return false;
     const MetadataRecords& saved = disks_[node].get_records();
     for (const auto& [key, record] : view.records) {
-      const std::string_view reader = controller::get_sole_reader(key);
-      if (!reader.empty() && reader != members_[node].name) continue;
+      const controller::RecordKind* kind = controller::find_private_kind(key);
+      if (kind != nullptr &&
+          (record.value.empty() ||
+           std::ranges::count(kind->list_readers(key, record.value), members_[node].name) == 0))
+        continue;
       if (!saved.contains(key) || !controller::decode_record(saved.at(key)).is_same_write(record))
         return false;
     }

@@ -202,7 +202,7 @@ class ControllerRun {
       const std::string key =
           controller::make_key(controller::kProcessPrefix, plane_.get_members()[node].name);
       SIM_REQUIRE(
-          has_disk_faults_ || !controller::decode_process(plane_.read_store().get_value(key)).has_old_disk,
+          has_disk_faults_ || controller::decode_process(plane_.read_store().get_value(key)).disk_epoch == 0,
           "disk: node {} has kept its disk, but is recorded with an old one", node);
     }
     account_offset_ += kAccountCount / 2;

@@ -6,27 +6,24 @@ ClientProgram::ClientProgram(Process& process, EndpointConfig endpoint, Config c
     : config_(std::move(config)),
       timers_([&process] { return process.get_local_time(); }),
       endpoint_(controller::configure_endpoint(std::move(endpoint)), process.get_local_time()) {
-  controller::ControllerClientConfig client{
-      .controllers = config_.controllers,
-      .subscription = {.prefixes = {""}},
-      .update_callback = [this](const controller::RecordMap& changes) { apply_changes(changes); }};
-  if (config_.disk != nullptr) {
-    controller::SavedView saved = controller::open_saved_view(
-        *config_.disk, process.get_environment().scheduler.get_random().draw_bits());
-    directory_.apply_change(decoder_.decode_changes(saved.view.records));
-    saver_.emplace(
-        controller::ViewSaver::Config{saved.head, std::bind_front(&ClientProgram::apply_changes, this),
-                                      [this](const controller::ConfirmVersion& confirmation) {
-                                        client_->confirm_version(confirmation);
-                                      }},
-        disk_.emplace(*config_.disk, config_.disk_delay), timers_);
-    client.subscription = {.process = {process.get_host().get_name(), std::move(saved.incarnations)}};
-    client.view = std::move(saved.view);
-    client.update_callback = [this](controller::RecordMap changes) {
-      saver_->add_update(std::move(changes), client_->get_view().version);
-    };
+  const auto apply_callback = std::bind_front(&ClientProgram::apply_changes, this);
+  if (config_.disk == nullptr) {
+    client_ = &tool_client_.emplace(controller::ControllerClientConfig{.controllers = config_.controllers,
+                                                                       .subscription = {.prefixes = {""}},
+                                                                       .update_callback = apply_callback},
+                                    endpoint_, timers_);
+    return;
   }
-  client_.emplace(std::move(client), endpoint_, timers_);
+  controller::NodeClientConfig client{
+      .controllers = config_.controllers,
+      .name = process.get_host().get_name(),
+      .saved = controller::open_saved_view(*config_.disk,
+                                           process.get_environment().scheduler.get_random().draw_bits()),
+      .apply_callback = apply_callback};
+  directory_.apply_change(decoder_.decode_changes(client.saved.view.records));
+  disk_.emplace(*config_.disk, config_.disk_delay);
+  client_ = &node_client_.emplace(std::move(client), endpoint_, *disk_, timers_).get_client();
+  log_records_.emplace(*node_client_);
 }
 
 void ClientProgram::run_due_work() {

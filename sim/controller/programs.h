@@ -1,9 +1,8 @@
-// The processes of the control plane: the real Controller, ControllerClient and ViewSaver.
+// The processes of the control plane: the real Controller, ControllerClient and NodeClient.
 #pragma once
 
 #include "controller/controller.h"
-#include "controller/controller_client.h"
-#include "controller/view_saver.h"
+#include "controller/node_log_records.h"
 #include "metadata/simulated_store.h"
 #include "sim/simulator/host.h"
 
@@ -49,8 +48,9 @@ class ClientProgram final : public Program {
 
   controller::ControllerClient& get_client() { return *client_; }
   const controller::ControllerClient& get_client() const { return *client_; }
-  // Only for a node.
+  // These two are only for a node.
   SimulatedStore& get_disk() { return *disk_; }
+  LogRecordStore& get_log_records() { return *log_records_; }
   // Whether it has applied a fresh view.
   bool is_serving() const { return is_serving_; }
   const DirectoryState& get_directory() const { return directory_; }
@@ -76,8 +76,10 @@ class ClientProgram final : public Program {
   bool is_serving_ = false;
   std::size_t applied_record_count_ = 0;
   std::optional<SimulatedStore> disk_;
-  std::optional<controller::ViewSaver> saver_;
-  std::optional<controller::ControllerClient> client_;
+  std::optional<controller::NodeClient> node_client_;
+  std::optional<controller::NodeLogRecords> log_records_;
+  std::optional<controller::ControllerClient> tool_client_;
+  controller::ControllerClient* client_ = nullptr;
 };
 
 }  // namespace hst::sim

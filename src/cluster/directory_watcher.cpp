@@ -77,24 +77,36 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
               [this](const Event& event) { run_task([&] { client_->handle_event(event); }); }) {
   member_addresses_.update_nodes(published_members_);  // The cluster file's names are resolved already.
   controller_addresses_.update_nodes(controllers_);
-  controller::ControllerClientConfig client_config;
-  for (const ClusterNode& node : controllers_)
-    client_config.controllers.push_back({node.name, node.control_address});
-  if (config_.node == nullptr) {
-    client_config.subscription.prefixes = list_prefixes(config_.account);
-    client_config.update_callback = [this](const controller::RecordMap& changes) { apply_changes(changes); };
-  } else {
-    controller::SavedView saved = open_view();
-    client_config.subscription.process = {config_.node->name, std::move(saved.incarnations),
-                                          std::string{get_program_version()}};
-    if (saved.view.records.empty() && config_.read_released_directory)
-      client_config.released_view = config_.read_released_directory();
-    client_config.view = std::move(saved.view);
-    client_config.update_callback = [this](controller::RecordMap changes) {
-      view_saver_->add_update(std::move(changes), client_->get_view().version);
-    };
-  }
-  run_task([&] { client_.emplace(std::move(client_config), endpoint_, timers_); });
+  std::vector<controller::ControllerAddress> addresses;
+  for (const ClusterNode& node : controllers_) addresses.push_back({node.name, node.control_address});
+  config_.node == nullptr ? start_tool_client(std::move(addresses)) : start_node_client(std::move(addresses));
+}
+
+void DirectoryWatcher::start_tool_client(std::vector<controller::ControllerAddress> addresses) {
+  controller::ControllerClientConfig config{.controllers = std::move(addresses),
+                                            .subscription = {.prefixes = list_prefixes(config_.account)},
+                                            .update_callback = [this](const controller::RecordMap& changes) {
+                                              apply_changes(changes);
+                                              if (config_.record_callback) config_.record_callback(changes);
+                                            }};
+  std::ranges::copy(config_.extra_prefixes, std::back_inserter(config.subscription.prefixes));
+  run_task([&] { client_ = &tool_client_.emplace(std::move(config), endpoint_, timers_); });
+}
+
+void DirectoryWatcher::start_node_client(std::vector<controller::ControllerAddress> addresses) {
+  controller::NodeClientConfig config{
+      .controllers = std::move(addresses),
+      .name = config_.node->name,
+      .program_version = std::string{get_program_version()},
+      .saved = open_view(),
+      .apply_callback = std::bind_front(&DirectoryWatcher::apply_changes, this),
+      .wake_callback = [this] { post_to_loop([] {}); }};
+  if (config.saved.view.records.empty() && config_.read_released_directory)
+    config.released_view = config_.read_released_directory();
+  run_task([&] {
+    client_ = &node_client_.emplace(std::move(config), endpoint_, *view_store_, timers_).get_client();
+  });
+  log_records_.emplace(*node_client_);
 }
 
 // The controller has everything that an unreadable view had, unless its own store is lost too.
@@ -129,11 +141,6 @@ controller::SavedView DirectoryWatcher::open_view() {
     }
     saved = open_file();
   }
-  view_saver_.emplace(
-      controller::ViewSaver::Config{
-          saved.head, std::bind_front(&DirectoryWatcher::apply_changes, this),
-          [this](const controller::ConfirmVersion& confirmation) { client_->confirm_version(confirmation); }},
-      *view_store_, timers_);
   return saved;
 }
 

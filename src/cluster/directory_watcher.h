@@ -1,8 +1,7 @@
 #pragma once
 
 #include "cluster/member_address_filter.h"
-#include "controller/controller_client.h"
-#include "controller/view_saver.h"
+#include "controller/node_log_records.h"
 #include "hst/address_watcher.h"
 #include "hst/cluster_file.h"
 #include "hst/event_loop.h"
@@ -25,6 +24,10 @@ class DirectoryWatcher {
     // Runs on the loop after each change of get_directory(), from the first fresh read on. Returns whether
     // an override in it concerns an account with sessions in this process.
     std::function<bool(const DirectoryChange&)> change_callback;
+    // A tool also gets the private records with these prefixes, such as controller::kLogPrefix.
+    std::vector<std::string> extra_prefixes;
+    // Runs for a tool after each update, with all changed records. An empty value is a deletion.
+    std::function<void(const controller::RecordMap&)> record_callback;
   };
 
   // For a node, it waits for the disk. Throws Error, also if `cluster` has no controller.
@@ -39,7 +42,14 @@ class DirectoryWatcher {
   const Directory& get_directory() const { return directory_; }
   bool is_removed_node(std::string_view name) const { return decoder_.is_removed(name); }
   const controller::ControllerClient& get_client() const { return *client_; }
+  // These two are only for a node.
+  controller::NodeClient& get_node_client() { return *node_client_; }
+  LogRecordStore& get_log_records() { return *log_records_; }
 
+  // As in ControllerClient. Only the records of such a read list every log that can have committed.
+  void request_verified_read(std::function<void()> callback) {
+    run_task([&] { client_->request_verified_read(std::move(callback)); });
+  }
   void send_command(controller::Command command, Duration timeout,
                     controller::ControllerClient::ResultCallback callback);
   // Run one more iteration of the loop, so that the controllers learn of it.
@@ -51,6 +61,8 @@ class DirectoryWatcher {
   void refresh_addresses();
 
  private:
+  void start_tool_client(std::vector<controller::ControllerAddress> addresses);
+  void start_node_client(std::vector<controller::ControllerAddress> addresses);
   controller::SavedView open_view();
   // Thread-safe. `task` does not run after this object's destruction.
   void post_to_loop(std::function<void()> task);
@@ -75,11 +87,13 @@ class DirectoryWatcher {
   TimerId timer_;
   Endpoint endpoint_;
   UdpDriver driver_;
-  // Only a node has the next three.
+  // Only a node has the next four.
   OwnedDescriptor view_lock_;
   std::unique_ptr<MetadataStore> view_store_;
-  std::optional<controller::ViewSaver> view_saver_;
-  std::optional<controller::ControllerClient> client_;
+  std::optional<controller::NodeClient> node_client_;
+  std::optional<controller::NodeLogRecords> log_records_;
+  std::optional<controller::ControllerClient> tool_client_;
+  controller::ControllerClient* client_ = nullptr;  // The node's or the tool's.
   AddressWatcher member_addresses_{[this] { post_to_loop([this] { update_member_addresses(); }); }};
   AddressWatcher controller_addresses_{[this] { post_to_loop([this] { update_controller_addresses(); }); }};
 };

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "controller/log_records.h"
+#include "controller/record_kinds.h"
 #include "metadata/metadata_types.h"
 
 namespace hst::controller {
@@ -14,7 +16,6 @@ constexpr const char* kRevokedValue = "revoked";
 void validate_record(std::string_view key, const Record& record) {
   if (record.value.empty()) return;
   if (key.starts_with(kNodePrefix)) decode_node(key.substr(kNodePrefix.size()), record.value);
-  if (key.starts_with(kProcessPrefix)) decode_process(record.value);
 }
 
 }  // namespace
@@ -33,8 +34,10 @@ std::variant<RecordMap, Refusal> ClusterState::apply_request(const Request& requ
   if (const auto* changes = std::get_if<RecordMap>(&result)) {
     // The store would fail the whole batch.
     for (const auto& [key, record] : *changes) {
-      if (key.size() + record.value.size() > kMaxRecordKeySize)
-        return Refusal{fmt::format("the record {:.100?} exceeds {} bytes", key, kMaxRecordKeySize)};
+      const std::size_t max_size =
+          find_private_kind(key) != nullptr ? kMaxRecordValueSize / 2 : kMaxRecordKeySize;
+      if (key.size() > kMaxRecordKeySize || key.size() + record.value.size() > max_size)
+        return Refusal{fmt::format("the record {:.100?} exceeds {} bytes", key, max_size)};
     }
   }
   return result;
@@ -133,14 +136,31 @@ ClusterState::Result ClusterState::plan_changes(const RegisterProcess& request) 
   if (find_member(request.name) == nullptr) return Refusal{fmt::format("{:?} is not a member", request.name)};
   if (request.incarnations.empty()) return Refusal{"the process has no incarnation"};
   const std::string key = make_key(kProcessPrefix, request.name);
-  ProcessRecord record{.incarnation = request.incarnations.back(),
-                       .program_version = request.program_version};
-  if (const std::string_view value = view_.get_value(key); !value.empty()) {
-    const std::uint64_t recorded_incarnation = decode_process(value).incarnation;
-    if (recorded_incarnation == record.incarnation) return RecordMap{};
-    record.has_old_disk = std::ranges::count(request.incarnations, recorded_incarnation) == 0;
-  }
+  const std::string_view value = view_.get_value(key);
+  ProcessRecord record = value.empty() ? ProcessRecord{} : decode_process(value);
+  if (record.incarnation == request.incarnations.back()) return RecordMap{};
+  if (!value.empty() && std::ranges::count(request.incarnations, record.incarnation) == 0)
+    record.disk_epoch = request.incarnations.back();
+  ++record.start_count;
+  record.incarnation = request.incarnations.back();
+  record.program_version = request.program_version;
   return RecordMap{{key, {encode_process(record)}}};
+}
+
+// The members are a fact, so only a proposal can be refused.
+ClusterState::Result ClusterState::plan_changes(const RecordLog& request) const {
+  for (const std::string& name : request.record.proposed_names) {
+    const LogRecordMember* member = request.record.find_member(name);
+    const NodeRecord* node = find_member(name);
+    if ((member == nullptr || !member->is_voter) &&
+        (node == nullptr || node->state == MemberState::kDraining))
+      return Refusal{fmt::format("{:?} is draining or no member, so it cannot become a voter", name)};
+  }
+  const std::string key = make_log_key(request.record.log);
+  const std::string_view value = view_.get_value(key);
+  LogRecord record = value.empty() ? LogRecord{} : decode_log(value);
+  if (!record.merge_record(request.record)) return RecordMap{};
+  return RecordMap{{key, {encode_log(record)}}};
 }
 
 RecordMap ClusterState::recover_records(const View& view) const {
@@ -154,6 +174,13 @@ RecordMap ClusterState::recover_records(const View& view) const {
   for (const auto& [key, record] : view.records) {
     if (key.starts_with(kTermPrefix)) {
       if (!record.value.empty()) extend_term(key, decode_term(record.value).last_number);
+      continue;
+    }
+    if (const RecordKind* kind = find_private_kind(key)) {
+      // Another node's view may have put the origin into this state's history, without having the record.
+      if (record.value.empty()) continue;
+      const std::string_view value = view_.get_value(key);
+      plan_value(key, kind->merge_values(value.empty() ? record.value : value, record.value), changes);
       continue;
     }
     if (view_.includes_version(record.origin)) continue;
@@ -187,11 +214,40 @@ void ClusterState::store_record(const std::string& key, const Record& record) {
     const std::string name = key.substr(kNodePrefix.size());
     nodes_[name] = decode_node(name, record.value);
   }
-  commit_order_.erase({stored.commit_number, stored_key});
-  commit_order_.emplace(record.commit_number, stored_key);
-  if (get_sole_reader(key).empty())
-    shared_commit_number_ = std::max(shared_commit_number_, record.commit_number);
+  index_record(stored_key, stored.commit_number, record);
   stored = record;
+}
+
+void ClusterState::index_record(std::string_view key, std::uint64_t previous_number, const Record& record) {
+  const auto move_key = [&](CommitOrder& order) {
+    order.erase({previous_number, key});
+    order.emplace(record.commit_number, key);
+  };
+  const RecordKind* kind = find_private_kind(key);
+  if (kind == nullptr) return move_key(shared_order_);
+  move_key(private_order_);
+  std::vector<ReaderMap::iterator>& readers = readers_[key];
+  if (!record.value.empty()) {
+    for (std::string& name : kind->list_readers(key, record.value)) {
+      const auto reader = reader_orders_.try_emplace(std::move(name)).first;
+      if (std::ranges::count(readers, reader) == 0) readers.push_back(reader);
+    }
+  }
+  for (const ReaderMap::iterator reader : readers) move_key(reader->second);
+}
+
+const ClusterState::CommitOrder& ClusterState::get_reader_order(std::string_view name) const {
+  static const CommitOrder empty_order;
+  const auto entry = reader_orders_.find(name);
+  return entry == reader_orders_.end() ? empty_order : entry->second;
+}
+
+std::vector<std::string_view> ClusterState::list_readers_since(std::uint64_t commit_number) const {
+  std::vector<std::string_view> names;
+  for (auto entry = private_order_.lower_bound({commit_number, {}}); entry != private_order_.end(); ++entry) {
+    for (const ReaderMap::iterator reader : readers_.at(entry->second)) names.push_back(reader->first);
+  }
+  return names;
 }
 
 }  // namespace hst::controller

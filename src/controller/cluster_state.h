@@ -1,6 +1,7 @@
 #pragma once
 
 #include <set>
+#include <unordered_map>
 #include <variant>
 
 #include "controller/requests.h"
@@ -26,29 +27,39 @@ class ClusterState {
   // The resulting records have only values.
   std::variant<RecordMap, Refusal> apply_request(const Request& request) const;
   // Returns the records of `view` whose commits this state has lost, and the terms that include them. If both
-  // have changed a record since they diverged, a revocation wins, and otherwise this state. Throws Error if
-  // a record is malformed.
+  // have changed a record since they diverged, a revocation wins, and otherwise this state. A private record
+  // is merged by its kind. Throws Error if a record is malformed.
   RecordMap recover_records(const View& view) const;
   // Stamps `changes` with `version`, which becomes that of the state, and stores them.
   void apply_changes(RecordMap& changes, const Version& version);
 
   const View& get_view() const { return view_; }
-  const CommitOrder& get_commit_order() const { return commit_order_; }
+  // Of the records that every node reads, and of the others.
+  const CommitOrder& get_shared_order() const { return shared_order_; }
+  const CommitOrder& get_private_order() const { return private_order_; }
+  // Of the private records that the node `name` reads, or has read since this state was loaded.
+  const CommitOrder& get_reader_order(std::string_view name) const;
+  // The nodes with a private record whose commit number is at least `commit_number`. It may repeat names.
+  std::vector<std::string_view> list_readers_since(std::uint64_t commit_number) const;
   // Includes the removed nodes.
   const NodeMap& get_nodes() const { return nodes_; }
   // Null for an unknown or removed node.
   const NodeRecord* find_member(std::string_view name) const;
   // Of the last commit that every node receives.
-  std::uint64_t get_shared_commit_number() const { return shared_commit_number_; }
+  std::uint64_t get_shared_commit_number() const {
+    return shared_order_.empty() ? 0 : shared_order_.rbegin()->first;
+  }
   std::size_t get_override_count() const { return override_count_; }
   std::size_t get_revocation_count() const { return revocation_count_; }
 
  private:
   using Result = std::variant<RecordMap, Refusal>;
+  using ReaderMap = std::map<std::string, CommitOrder, std::less<>>;
 
   Result plan_changes(const ChangeDirectory& request) const;
   Result plan_changes(const PublishNodes& request) const;
   Result plan_changes(const RegisterProcess& request) const;
+  Result plan_changes(const RecordLog& request) const;
   static Result plan_changes(const RebuildStore&) { return RecordMap{}; }
   std::optional<Refusal> plan_drain_marks(const std::map<std::string, bool>& marks, RecordMap& changes) const;
   // Deletes the overrides to the gateways that pass `is_selected`.
@@ -57,11 +68,15 @@ class ClusterState {
   // Has no effect if the record has that value.
   void plan_value(std::string key, std::string value, RecordMap& changes) const;
   void store_record(const std::string& key, const Record& record);
+  // `key` is that of the stored record, which still has `previous_number`.
+  void index_record(std::string_view key, std::uint64_t previous_number, const Record& record);
 
   View view_;
-  CommitOrder commit_order_;
+  CommitOrder shared_order_;
+  CommitOrder private_order_;
+  ReaderMap reader_orders_;
+  std::unordered_map<std::string_view, std::vector<ReaderMap::iterator>> readers_;  // By private key.
   NodeMap nodes_;
-  std::uint64_t shared_commit_number_ = 0;
   std::size_t override_count_ = 0;
   std::size_t revocation_count_ = 0;
 };

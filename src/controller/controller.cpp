@@ -98,6 +98,7 @@ void Controller::reset_link(ClientLink& link) {
     term_->has_new_input = true;
   }
   link.subscription = {};
+  link.is_view_merged = false;
   link.announced_delay.clear();
 }
 
@@ -142,22 +143,25 @@ void Controller::handle_message(ClientLink& link, Message message) {
     return handle_subscription(link, std::move(*subscription));
   const std::uint64_t id = link.subscription.id;
   if (id == 0) return;
-  std::visit(Overloaded{[&](const RequestPage& request) {
-                          if (request.subscription_id == id) term_->publisher.handle_page_request(link);
-                        },
-                        [&](RecordPage& page) {
-                          if (page.subscription_id == id) handle_page(link, std::move(page));
-                        },
-                        [&](const ConfirmVersion& confirmation) {
-                          term_->publisher.handle_confirmation(link, confirmation);
-                        },
-                        [&](ReleasedView& view) {
-                          term_->released_views.add_view(link, std::move(view.entries));
-                          term_->has_new_input = true;
-                        },
-                        [&](Command& command) { handle_command(link, std::move(command)); },
-                        [](const auto&) { throw_invalid_input("only a controller may send this message"); }},
-             message);
+  std::visit(
+      Overloaded{[&](const RequestPage& request) {
+                   if (request.subscription_id == id) term_->publisher.handle_page_request(link);
+                 },
+                 [&](RecordPage& page) {
+                   if (page.subscription_id == id) handle_page(link, std::move(page));
+                 },
+                 [&](const ConfirmVersion& confirmation) {
+                   term_->publisher.handle_confirmation(link, confirmation);
+                 },
+                 [&](ReleasedView& view) {
+                   term_->released_views.add_view(link, std::move(view.entries));
+                   term_->has_new_input = true;
+                 },
+                 [&](Command& command) { handle_command(link, std::move(command)); },
+                 [&](SubmitRequest& submission) { handle_submission(link, std::move(submission.request)); },
+                 [&](LookUpRecords& lookup) { term_->publisher.handle_lookup(link, std::move(lookup.keys)); },
+                 [](const auto&) { throw_invalid_input("only a controller may send this message"); }},
+      message);
 }
 
 void Controller::handle_subscription(ClientLink& link, Subscribe subscription) {
@@ -166,7 +170,7 @@ void Controller::handle_subscription(ClientLink& link, Subscribe subscription) {
     throw_invalid_input("the certificate of {:?} cannot subscribe as the node {:.100?}", link.identity.name,
                         name);
   if (link.identity.role != PeerRole::kServer && !is_operator(link.identity, config_.settings))
-    subscription.prefixes = list_tool_prefixes();
+    std::erase_if(subscription.prefixes, std::not_fn(may_consumer_read));
   reset_link(link);
   link.subscription = std::move(subscription);
   term_->waiting_handles.insert(link.channel.get_handle());
@@ -180,11 +184,21 @@ void Controller::handle_page(const ClientLink& link, RecordPage page) {
   upload->view.records.merge(page.records);
   upload->is_complete = page.is_last;
   term_->has_new_input = true;
-  if (!page.is_last) links_.at(upload->handle).channel.send_message(RequestPage{page.subscription_id});
+  if (!page.is_last)
+    links_.at(upload->handle)
+        .channel.send_message(RequestPage{page.subscription_id, upload->omits_shared_records});
+}
+
+void Controller::handle_submission(const ClientLink& link, Request request) {
+  if (link.get_node_name().empty() || !is_node_request(request))
+    throw_invalid_input("the certificate of {:?} may not submit this request", link.identity.name);
+  if (term_->waiting_handles.contains(link.channel.get_handle())) return;
+  term_->node_requests.push_back(std::move(request));
+  term_->has_new_input = true;
 }
 
 void Controller::handle_command(ClientLink& link, Command command) {
-  if (!is_operator(link.identity, config_.settings) ||
+  if (!is_operator(link.identity, config_.settings) || is_node_request(command.request) ||
       std::holds_alternative<RegisterProcess>(command.request))
     throw_invalid_input("the certificate of {:?} may not issue this command", link.identity.name);
   auto* const rebuild = std::get_if<RebuildStore>(&command.request);
@@ -211,6 +225,7 @@ void Controller::handle_command(ClientLink& link, Command command) {
       return link.channel.send_message(CommandResult{command.id, describe_absent_witnesses(names)});
     }
   }
+  if (rebuild != nullptr) term_->lost_nodes = rebuild->lost_nodes;
   term_->commands.push_back({link.channel.get_handle(), std::move(command)});
   term_->has_new_input = true;
 }
@@ -226,19 +241,21 @@ std::vector<ClusterNode> Controller::list_members() const {
 }
 
 // An old store may lack a node altogether. The cluster file or the cluster's ID then vouches for it.
-Witnesses Controller::list_witnesses() const {
+bool Controller::is_trusted_node(const ClientLink& link) const {
   const ClusterState& state = term_->state;
+  const std::string& name = link.get_node_name();
+  const std::string& cluster_id = link.subscription.cluster_id;
+  if (name.empty()) return false;
+  if (state.get_nodes().contains(name)) return state.find_member(name) != nullptr;
+  return (!cluster_id.empty() && cluster_id == state.get_view().get_value(kClusterKey)) ||
+         std::ranges::count(config_.initial_nodes, name, &ClusterNode::name) > 0;
+}
+
+Witnesses Controller::list_witnesses() const {
   Witnesses witnesses;
   for (const ConnectionHandle handle : term_->waiting_handles) {
     const ClientLink& link = links_.at(handle);
-    const std::string& name = link.get_node_name();
-    const std::string& cluster_id = link.subscription.cluster_id;
-    const bool is_trusted =
-        state.get_nodes().contains(name)
-            ? state.find_member(name) != nullptr
-            : (!cluster_id.empty() && cluster_id == state.get_view().get_value(kClusterKey)) ||
-                  std::ranges::count(config_.initial_nodes, name, &ClusterNode::name) > 0;
-    if (is_trusted && !name.empty()) witnesses[name] = &link.subscription;
+    if (is_trusted_node(link)) witnesses[link.get_node_name()] = &link.subscription;
   }
   return witnesses;
 }
@@ -269,28 +286,32 @@ void Controller::announce_delays() {
   }
 }
 
-// The newest view comes first, because it usually includes the others.
+// The newest view comes first, because it usually includes the others' shared records. Each view from a
+// branch that the store has lost can have private records of its own.
 bool Controller::detect_rollback() {
   if (term_->upload) return true;
   const View& view = term_->state.get_view();
-  const Subscribe* newest = nullptr;
-  for (const auto& [name, subscription] : list_witnesses()) {
-    if (view.includes_version(subscription->version)) continue;
-    if (newest == nullptr || subscription->version.number > newest->version.number) newest = subscription;
+  ClientLink* newest = nullptr;
+  for (const ConnectionHandle handle : term_->waiting_handles) {
+    ClientLink& link = links_.at(handle);
+    const Version& version = link.subscription.version;
+    if (link.is_view_merged || view.descends_from(version) || !is_trusted_node(link)) continue;
+    if (newest == nullptr || version.number > newest->subscription.version.number) newest = &link;
   }
   if (newest == nullptr) return false;
-  if (newest->version.term_id == view.version.term_id) {
+  const Subscribe& subscription = newest->subscription;
+  if (subscription.version.term_id == view.version.term_id) {
     term_keeper_.end_term(
         "a node has a later version of this term, so the process was restored from a snapshot");
     return true;
   }
-  log_warning("the store has lost commits; rebuilding it from a node's view",
-              {{"node", newest->process.name}, {"version", newest->version.number}});
-  const ConnectionHandle handle =
-      *std::ranges::find(term_->waiting_handles, newest,
-                         [this](ConnectionHandle waiting) { return &links_.at(waiting).subscription; });
-  term_->upload = Upload{handle, {.version = newest->version}};
-  links_.at(handle).channel.send_message(RequestPage{newest->id});
+  const bool has_shared_records = view.includes_version(subscription.version);
+  if (!has_shared_records) {
+    log_warning("the store has lost commits; rebuilding it from a node's view",
+                {{"node", subscription.process.name}, {"version", subscription.version.number}});
+  }
+  term_->upload = Upload{newest->channel.get_handle(), {.version = subscription.version}, has_shared_records};
+  newest->channel.send_message(RequestPage{subscription.id, has_shared_records});
   return true;
 }
 
@@ -298,6 +319,7 @@ void Controller::merge_upload() {
   const Upload upload = *std::exchange(term_->upload, std::nullopt);
   try {
     term_keeper_.stage_changes(term_->state.recover_records(upload.view));
+    links_.at(upload.handle).is_view_merged = true;
   } catch (const Error& error) {
     endpoint_.abort(upload.handle, error.what());
     reset_link(links_.at(upload.handle));
@@ -385,6 +407,28 @@ std::optional<Refusal> Controller::stage_request(const Request& request) {
   return std::nullopt;
 }
 
+// A registration on an earlier link may be from a process that has ended. Recording it would make the disk of
+// the next one seem old.
+bool Controller::register_process(const ClientLink& link) {
+  const ConnectionHandle handle = link.channel.get_handle();
+  const std::string& name = link.get_node_name();
+  ConnectionHandle& newest_handle = term_->registered_handles.try_emplace(name, handle).first->second;
+  newest_handle = std::max(newest_handle, handle);
+  if (term_->state.find_member(name) == nullptr) return false;
+  if (handle == newest_handle && stage_request(link.subscription.process)) return false;
+  term_->subscribed_nodes[name] = link.subscription.was_verified;
+  return true;
+}
+
+void Controller::update_verification() {
+  if (is_verified() ||
+      !list_unverified_nodes(list_members(), term_->subscribed_nodes, term_->lost_nodes).empty()) {
+    return;
+  }
+  log_info("term verified", {{"term", term_keeper_.get_term()}});
+  term_->publisher.mark_verified();
+}
+
 void Controller::start_batch() {
   if (term_->upload && term_->upload->is_complete) return merge_upload();
   if (detect_rollback()) return;
@@ -400,11 +444,13 @@ void Controller::start_batch() {
   Batch batch;
   if (!is_created) continue_creation(batch);
   std::erase_if(term_->waiting_handles, [&](ConnectionHandle handle) {
-    const Subscribe& subscription = links_.at(handle).subscription;
-    if (!subscription.process.name.empty() && stage_request(subscription.process)) return false;
-    batch.subscriptions.emplace_back(handle, subscription.id);
+    const ClientLink& link = links_.at(handle);
+    if (!link.get_node_name().empty() && !register_process(link)) return false;
+    batch.subscriptions.emplace_back(handle, link.subscription.id);
     return true;
   });
+  const bool has_requests = !term_->node_requests.empty();
+  for (const Request& request : std::exchange(term_->node_requests, {})) stage_request(request);
   for (QueuedCommand& queued : std::exchange(term_->commands, {})) {
     std::optional<Refusal> refusal;
     if (const auto* request = std::get_if<ChangeDirectory>(&queued.command.request)) {
@@ -419,7 +465,7 @@ void Controller::start_batch() {
     if (!refusal) refusal = stage_request(queued.command.request);
     batch.commands.emplace_back(std::move(queued), std::move(refusal));
   }
-  if (!batch.subscriptions.empty() || !batch.commands.empty())
+  if (!batch.subscriptions.empty() || !batch.commands.empty() || has_requests)
     term_keeper_.commit_changes([this, batch = std::move(batch)] { finish_batch(batch); });
 }
 
@@ -430,6 +476,7 @@ void Controller::finish_batch(const Batch& batch) {
     const auto link = links_.find(handle);
     if (link != links_.end() && link->second.subscription.id == id) publisher.add_subscriber(link->second);
   }
+  if (!batch.subscriptions.empty() || !batch.commands.empty()) update_verification();
   publisher.send_updates();
   if (batch.has_revocations) {
     for (auto& [handle, link] : links_) close_link_if_rejected(link);

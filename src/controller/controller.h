@@ -39,6 +39,8 @@ class Controller {
   void close_links();
   // Whether it has a term, and enough nodes have presented their versions.
   bool is_active() const { return term_ && term_->is_active; }
+  // Whether enough nodes have subscribed in this term to prove that no private record is lost.
+  bool is_verified() const { return term_ && term_->publisher.is_verified(); }
 
  private:
   struct QueuedCommand {
@@ -55,6 +57,7 @@ class Controller {
   struct Upload {
     ConnectionHandle handle;
     View view;
+    bool omits_shared_records = false;
     bool is_complete = false;
   };
   // Everything that ends with a term.
@@ -68,6 +71,10 @@ class Controller {
     std::set<ConnectionHandle> waiting_handles;  // Their subscriptions await a batch.
     bool has_new_input = false;                  // Since the last attempt to start a batch.
     std::vector<QueuedCommand> commands;
+    std::vector<Request> node_requests;
+    // The nodes whose views the store has included in this term, with their Subscribe::was_verified.
+    std::map<std::string, bool> subscribed_nodes;
+    std::map<std::string, ConnectionHandle> registered_handles;  // The newest link of each node.
     std::optional<Upload> upload;
     std::vector<std::string> lost_nodes;
     ReleasedViews released_views;
@@ -84,10 +91,12 @@ class Controller {
   void handle_message(ClientLink& link, Message message);
   void handle_subscription(ClientLink& link, Subscribe subscription);
   void handle_page(const ClientLink& link, RecordPage page);
+  void handle_submission(const ClientLink& link, Request request);
   void handle_command(ClientLink& link, Command command);
 
   std::vector<ClusterNode> list_members() const;
-  // The waiting nodes whose views the controller trusts.
+  bool is_trusted_node(const ClientLink& link) const;
+  // The waiting nodes that are trusted.
   Witnesses list_witnesses() const;
   std::vector<std::string> list_absent_witnesses() const;
   void announce_delays();
@@ -101,6 +110,9 @@ class Controller {
   // For a cluster that was created without some nodes.
   void continue_creation(Batch& batch);
   std::optional<Refusal> stage_request(const Request& request);
+  // Returns whether the subscription may be answered.
+  bool register_process(const ClientLink& link);
+  void update_verification();
   void start_batch();
   void finish_batch(const Batch& batch);
 

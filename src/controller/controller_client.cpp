@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/record_kinds.h"
 #include "support/errors.h"
 
 namespace hst::controller {
@@ -21,7 +22,8 @@ ControllerClient::ControllerClient(ControllerClientConfig config, Endpoint& endp
       request_(std::move(config.subscription)),
       view_(std::move(config.view)),
       released_view_(std::move(config.released_view)),
-      update_callback_(std::move(config.update_callback)) {
+      update_callback_(std::move(config.update_callback)),
+      lookup_callback_(std::move(config.lookup_callback)) {
   for (ControllerAddress& target : config.controllers) links_.push_back({std::move(target)});
   for (Link& link : links_) open_link(link);
 }
@@ -118,13 +120,17 @@ void ControllerClient::handle_message(Link& link, Message message) {
                           if (page.subscription_id == request_.id) handle_page(std::move(page));
                         },
                         [&](const RequestPage& request) {
-                          if (request.subscription_id == request_.id) upload_page();
+                          if (request.subscription_id == request_.id)
+                            upload_page(request.omits_shared_records);
                         },
                         [&](const RequestReleasedView& request) {
                           if (request.subscription_id == request_.id)
                             link.channel->send_message(ReleasedView{released_view_});
                         },
                         [&](AnnounceDelay& delay) { subscription_.delay = std::move(delay.reason); },
+                        [&](const FoundRecords& answer) {
+                          if (lookup_callback_) lookup_callback_(answer.records);
+                        },
                         [&](const CommandResult& result) { deliver_result(result); },
                         [](const auto&) { throw_invalid_input("only a client may send this message"); }},
              message);
@@ -147,26 +153,39 @@ void ControllerClient::handle_page(RecordPage page) {
   released_view_.clear();
   rejection_.clear();
   subscription_.is_fresh = true;
+  subscription_.is_verified = page.is_verified;
+  request_.was_verified |= page.is_verified;
   subscription_.delay.clear();
   subscription_.link->retry_delay = {};
   for (const Link& link : links_) abort_link_if_revoked(link);
   send_commands();
+  // A read that update_callback_ requests needs a later page.
+  const auto callbacks = page.is_verified ? std::exchange(read_callbacks_, {}) : decltype(read_callbacks_){};
   update_callback_(std::move(page.records));
+  for (const std::function<void()>& callback : callbacks) callback();
+}
+
+void ControllerClient::request_verified_read(std::function<void()> callback) {
+  read_callbacks_.push_back(std::move(callback));
+  subscription_ = {};
+  update_subscription();
 }
 
 // The view does not change until the controller has all of it.
-void ControllerClient::upload_page() {
+void ControllerClient::upload_page(bool omits_shared_records) {
   RecordPage page{.subscription_id = request_.id, .version = view_.version};
   auto entry = view_.records.lower_bound(subscription_.next_upload_key);
-  for (; entry != view_.records.end() && page.records.size() < kMaxPageRecordCount; ++entry)
-    page.records.insert(page.records.end(), *entry);
+  for (; entry != view_.records.end() && page.records.size() < kMaxPageRecordCount; ++entry) {
+    if (!omits_shared_records || find_private_kind(entry->first) != nullptr)
+      page.records.insert(page.records.end(), *entry);
+  }
   page.is_last = entry == view_.records.end();
   subscription_.next_upload_key = page.is_last ? "" : entry->first;
   subscription_.link->channel->send_message(page);
 }
 
-void ControllerClient::confirm_version(const ConfirmVersion& confirmation) {
-  if (subscription_.is_fresh) subscription_.link->channel->send_message(confirmation);
+void ControllerClient::send_message(const Message& message) {
+  if (subscription_.is_fresh) subscription_.link->channel->send_message(message);
 }
 
 void ControllerClient::send_command(Command command, Duration timeout, ResultCallback callback) {

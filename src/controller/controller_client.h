@@ -16,7 +16,8 @@ struct ControllerClientConfig {
   View view;               // The one that a node has saved.
   // Runs when the view has advanced, with the changed records. The first call follows a fresh read.
   std::function<void(RecordMap changes)> update_callback;
-  ImportedEntries released_view;  // See Subscribe::released_digest.
+  ImportedEntries released_view;                                  // See Subscribe::released_digest.
+  std::function<void(const RecordMap& records)> lookup_callback;  // Gets each answer to LookUpRecords.
 };
 
 // Keeps a view current and issues commands, without I/O. It has a link to every controller, so a takeover
@@ -43,12 +44,19 @@ class ControllerClient {
   const View& get_view() const { return view_; }
   // Whether it has had a fresh read in the current term of a connected controller.
   bool is_subscribed() const { return subscription_.is_fresh; }
+  // Whether that term has proved that its store lacks no private record.
+  bool is_verified() const { return subscription_.is_verified; }
+  // Differs for each subscription.
+  std::uint64_t get_subscription_id() const { return request_.id; }
   // Why no controller answers, as far as that is known.
   std::string describe_delay() const;
   // Why the last link that was closed for this client's identity or view was closed. Empty if none was.
   const std::string& get_rejection() const { return rejection_; }
 
-  void confirm_version(const ConfirmVersion& confirmation);
+  // Discards `message` unless is_subscribed().
+  void send_message(const Message& message);
+  // Runs `callback` after the first update from a verified term that includes every commit before this call.
+  void request_verified_read(std::function<void()> callback);
   // Repeats `command` in each term until its last result, and sets its ID. `callback` runs for each result.
   // The last has an error if no controller has committed it within `timeout`; one may still do so.
   void send_command(Command command, Duration timeout, ResultCallback callback);
@@ -68,6 +76,7 @@ class ControllerClient {
     Link* link = nullptr;
     std::uint64_t term = 0;
     bool is_fresh = false;
+    bool is_verified = false;
     RecordMap received_records;  // Of an incomplete update.
     std::string next_upload_key;
     std::string delay;
@@ -85,7 +94,7 @@ class ControllerClient {
   void update_subscription();
   void handle_message(Link& link, Message message);
   void handle_page(RecordPage page);
-  void upload_page();
+  void upload_page(bool omits_shared_records);
   void send_commands();
   void set_command_timeout(PendingCommand& pending, Duration timeout);
   void deliver_result(const CommandResult& result);
@@ -96,6 +105,8 @@ class ControllerClient {
   View view_;
   ImportedEntries released_view_;
   const std::function<void(RecordMap)> update_callback_;
+  const std::function<void(const RecordMap&)> lookup_callback_;
+  std::vector<std::function<void()>> read_callbacks_;
   std::vector<Link> links_;
   Subscription subscription_;
   std::map<std::uint64_t, PendingCommand> commands_;

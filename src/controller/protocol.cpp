@@ -1,5 +1,7 @@
 #include "controller/protocol.h"
 
+#include "controller/log_records.h"
+#include "controller/record_kinds.h"
 #include "server/json_codec.h"
 
 // A record is a string, which takes a third of the time of an object.
@@ -21,6 +23,16 @@ struct nlohmann::adl_serializer<hst::ClusterNode> {
   }
 };
 
+template <>
+struct nlohmann::adl_serializer<hst::LogRecord> {
+  static void to_json(json& value, const hst::LogRecord& record) {
+    value = hst::controller::encode_log(record);
+  }
+  static void from_json(const json& value, hst::LogRecord& record) {
+    record = hst::controller::decode_log(value.get_ref<const std::string&>());
+  }
+};
+
 namespace hst {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides, revocations)
 }  // namespace hst
@@ -30,10 +42,11 @@ namespace {
 
 // In the order of the variants' alternatives.
 constexpr std::string_view kRequestTypes[] = {"change_directory", "publish_nodes", "register_process",
-                                              "rebuild_store"};
+                                              "rebuild_store", "record_log"};
 constexpr std::string_view kMessageTypes[] = {
-    "subscribe",     "request_page",   "record_page",    "confirm_version",       "command",
-    "announce_term", "announce_delay", "command_result", "request_released_view", "released_view"};
+    "subscribe",      "request_page",    "record_page",    "confirm_version",       "command",
+    "announce_term",  "announce_delay",  "command_result", "request_released_view", "released_view",
+    "submit_request", "look_up_records", "found_records"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<Request>);
 static_assert(std::size(kMessageTypes) == std::variant_size_v<Message>);
 
@@ -61,6 +74,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeDirectory, change, clears_
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PublishNodes, nodes, lost_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegisterProcess, name, incarnations, program_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RebuildStore, lost_nodes, status_secrets)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecordLog, record)
 
 void to_json(nlohmann::json& value, const Request& request) {
   value = encode_variant(request, kRequestTypes);
@@ -70,11 +84,15 @@ void from_json(const nlohmann::json& value, Request& request) {
 }
 
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Subscribe, id, version, cluster_id, prefixes, process,
-                                                released_digest)
+                                                released_digest, was_verified)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RequestReleasedView, subscription_id)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReleasedView, entries)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RequestPage, subscription_id)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecordPage, subscription_id, records, is_last, version)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RequestPage, subscription_id, omits_shared_records)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RecordPage, subscription_id, records, is_last, version,
+                                                is_verified)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SubmitRequest, request)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LookUpRecords, keys)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FoundRecords, records)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ConfirmVersion, version, is_saved, affected_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Command, id, request, confirmation_timeout, needs_every_node,
                                                 awaited_nodes)
@@ -93,6 +111,12 @@ EndpointConfig configure_endpoint(EndpointConfig config) {
 
 std::vector<std::string> list_tool_prefixes() {
   return {std::string{kNodePrefix}, make_key(kRevocationPrefix, make_key_revocation(""))};
+}
+
+bool may_consumer_read(std::string_view prefix) {
+  return find_private_kind(prefix) != nullptr ||
+         std::ranges::any_of(list_tool_prefixes(),
+                             [&](const std::string& allowed) { return prefix.starts_with(allowed); });
 }
 
 std::string encode_request(const Request& request) { return format_json_line(request); }

@@ -15,8 +15,10 @@ inline constexpr std::size_t kMaxPageRecordCount = 1000;
 // For both sides of a link.
 EndpointConfig configure_endpoint(EndpointConfig config);
 
-// The keys that a client needs to reach the nodes and to distrust revoked ones. A consumer reads only these.
+// The keys that a client needs to reach the nodes and to distrust revoked ones.
 std::vector<std::string> list_tool_prefixes();
+// Whether `prefix` selects only such keys, or private records, which a tool gets in their redacted form.
+bool may_consumer_read(std::string_view prefix);
 
 // --- To a controller
 
@@ -29,6 +31,7 @@ struct Subscribe {
   RegisterProcess process;            // Only a node sets it. Its certificate must have that name.
   // Of what a node without a view has read from the files of a release without a controller, or zero.
   std::uint64_t released_digest = 0;
+  bool was_verified = false;  // This process has had an update from a verified term.
 };
 
 // Answers RequestReleasedView.
@@ -39,6 +42,7 @@ struct ReleasedView {
 // Asks for the next RecordPage, in either direction. A controller sends it to rebuild its store.
 struct RequestPage {
   std::uint64_t subscription_id = 0;
+  bool omits_shared_records = false;  // From a controller whose store has them.
 };
 
 // An update, or a node's view, consists of pages. It takes effect as a whole.
@@ -46,7 +50,19 @@ struct RecordPage {
   std::uint64_t subscription_id = 0;
   RecordMap records;
   bool is_last = true;
-  Version version;  // Only that of the last page counts.
+  // Only the last page's values of these two count.
+  Version version;
+  bool is_verified = false;  // The store has every private record that has ever mattered.
+};
+
+// From a node, which sees the result in its view. It repeats the request as long as that lacks the effect.
+struct SubmitRequest {
+  Request request;
+};
+
+// From a subscriber, for at most kMaxPageRecordCount records that it does not follow.
+struct LookUpRecords {
+  std::vector<std::string> keys;
 };
 
 // From a node.
@@ -84,6 +100,11 @@ struct AnnounceDelay {
   std::string reason;
 };
 
+// Answers LookUpRecords with those that exist.
+struct FoundRecords {
+  RecordMap records;
+};
+
 struct CommandResult {
   std::uint64_t id = 0;
   std::string error;  // Empty once the command has committed.
@@ -98,7 +119,8 @@ struct CommandResult {
 };
 
 using Message = std::variant<Subscribe, RequestPage, RecordPage, ConfirmVersion, Command, AnnounceTerm,
-                             AnnounceDelay, CommandResult, RequestReleasedView, ReleasedView>;
+                             AnnounceDelay, CommandResult, RequestReleasedView, ReleasedView, SubmitRequest,
+                             LookUpRecords, FoundRecords>;
 
 // Lines exclude the newline. The decoder throws Error.
 std::string encode_request(const Request& request);

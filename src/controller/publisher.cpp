@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "controller/record_kinds.h"
+
 namespace hst::controller {
 namespace {
 
@@ -9,12 +11,9 @@ namespace {
 constexpr std::size_t kMaxScannedRecordCount = 20 * kMaxPageRecordCount;
 
 bool is_subscribed(const ClientLink& link, std::string_view key) {
-  if (link.get_node_name().empty()) {
-    return std::ranges::any_of(link.subscription.prefixes,
-                               [&](const std::string& prefix) { return key.starts_with(prefix); });
-  }
-  const std::string_view reader = get_sole_reader(key);
-  return reader.empty() || reader == link.get_node_name();
+  return !link.get_node_name().empty() ||
+         std::ranges::any_of(link.subscription.prefixes,
+                             [&](const std::string& prefix) { return key.starts_with(prefix); });
 }
 
 }  // namespace
@@ -30,7 +29,6 @@ void Publisher::add_subscriber(ClientLink& link) {
   const bool takes_delta = state_.get_view().descends_from(version);
   subscribers_[handle] = {.link = &link, .next_position = {takes_delta ? version.number + 1 : 0, {}}};
   due_handles_.insert(handle);
-  if (link.get_node_name().empty()) return;
   node_handles_[link.get_node_name()].push_back(handle);
   revoked_nodes_.erase(link.get_node_name());
 }
@@ -61,32 +59,91 @@ void Publisher::handle_confirmation(const ClientLink& link, const ConfirmVersion
   update_commands(link.get_node_name());
 }
 
-void Publisher::send_updates() {
-  if (std::exchange(published_number_, state_.get_shared_commit_number()) !=
-      state_.get_shared_commit_number()) {
-    for (const auto& [handle, subscriber] : subscribers_) due_handles_.insert(due_handles_.end(), handle);
+void Publisher::handle_lookup(const ClientLink& link, std::vector<std::string> keys) {
+  const auto entry = subscribers_.find(link.channel.get_handle());
+  if (entry == subscribers_.end()) return;
+  if (keys.size() > kMaxPageRecordCount) throw_invalid_input("a lookup has {} keys", keys.size());
+  entry->second.lookup_keys = std::move(keys);
+  due_handles_.insert(entry->first);
+}
+
+void Publisher::mark_verified() {
+  is_verified_ = true;
+  for (auto& [handle, subscriber] : subscribers_) {
+    subscriber.owes_last_page = true;
+    due_handles_.insert(due_handles_.end(), handle);
   }
-  for (const ConnectionHandle handle : std::exchange(due_handles_, {})) send_page(subscribers_.at(handle));
+}
+
+void Publisher::send_updates() {
+  const std::uint64_t first_number = std::exchange(published_number_, state_.get_view().version.number) + 1;
+  if (state_.get_shared_commit_number() >= first_number) {
+    for (const auto& [handle, subscriber] : subscribers_) due_handles_.insert(due_handles_.end(), handle);
+  } else if (std::vector<std::string_view> names = state_.list_readers_since(first_number); !names.empty()) {
+    names.emplace_back();  // The tools.
+    for (const std::string_view name : names) {
+      if (const auto entry = node_handles_.find(name); entry != node_handles_.end())
+        due_handles_.insert(entry->second.begin(), entry->second.end());
+    }
+  }
+  for (const ConnectionHandle handle : std::exchange(due_handles_, {})) {
+    send_page(subscribers_.at(handle));
+    answer_lookup(subscribers_.at(handle));
+  }
+}
+
+const ClusterState::CommitOrder& Publisher::get_private_order(const ClientLink& link) const {
+  const bool is_tool_with_private_records =
+      link.get_node_name().empty() &&
+      std::ranges::any_of(link.subscription.prefixes, [](const std::string& prefix) {
+        return prefix.empty() || find_private_kind(prefix) != nullptr;
+      });
+  return is_tool_with_private_records ? state_.get_private_order()
+                                      : state_.get_reader_order(link.get_node_name());
+}
+
+void Publisher::add_record(const Subscriber& subscriber, std::string_view key, RecordMap& records) const {
+  const auto entry = state_.get_view().records.find(key);
+  if (entry == state_.get_view().records.end()) return;
+  const RecordKind* kind = subscriber.link->get_node_name().empty() ? find_private_kind(key) : nullptr;
+  Record& record = records.insert(*entry).first->second;
+  if (kind != nullptr && kind->redact_value != nullptr && !record.value.empty())
+    record.value = kind->redact_value(record.value);
+}
+
+void Publisher::answer_lookup(Subscriber& subscriber) const {
+  if (subscriber.lookup_keys.empty()) return;
+  FoundRecords answer;
+  for (const std::string& key : std::exchange(subscriber.lookup_keys, {})) {
+    if (find_private_kind(key) != nullptr) add_record(subscriber, key, answer.records);
+  }
+  subscriber.link->channel.send_message(answer);
 }
 
 // A record that changes between two pages moves behind next_position, so the last page completes a view.
 void Publisher::send_page(Subscriber& subscriber) const {
   if (subscriber.awaits_page_request) return;
   const View& view = state_.get_view();
-  const ClusterState::CommitOrder& order = state_.get_commit_order();
-  RecordPage page{.subscription_id = subscriber.link->subscription.id, .version = view.version};
-  auto entry = order.lower_bound({subscriber.next_position.first, subscriber.next_position.second});
-  for (std::size_t count = 0;
-       entry != order.end() && count < kMaxScannedRecordCount && page.records.size() < kMaxPageRecordCount;
-       ++count, ++entry) {
-    if (is_subscribed(*subscriber.link, entry->second))
-      page.records.insert(*view.records.find(entry->second));
+  RecordPage page{.subscription_id = subscriber.link->subscription.id,
+                  .version = view.version,
+                  .is_verified = is_verified_};
+  const auto find_remainder = [&](const ClusterState::CommitOrder& order) {
+    return std::ranges::subrange(
+        order.lower_bound({subscriber.next_position.first, subscriber.next_position.second}), order.end());
+  };
+  auto first = find_remainder(state_.get_shared_order());
+  auto second = find_remainder(get_private_order(*subscriber.link));
+  for (std::size_t count = 0;; ++count, first.advance(1)) {
+    if (first.empty() || (!second.empty() && second.front() < first.front())) std::swap(first, second);
+    if (first.empty() || count == kMaxScannedRecordCount || page.records.size() == kMaxPageRecordCount) break;
+    if (is_subscribed(*subscriber.link, first.front().second))
+      add_record(subscriber, first.front().second, page.records);
   }
-  page.is_last = entry == order.end();
+  page.is_last = first.empty();
   if (page.is_last) {
     subscriber.next_position = {view.version.number + 1, {}};
   } else {
-    subscriber.next_position = *entry;
+    subscriber.next_position = first.front();
   }
   subscriber.awaits_page_request = !page.is_last;
   if (std::exchange(subscriber.owes_last_page, !page.is_last) || !page.is_last || !page.records.empty())
@@ -99,10 +156,19 @@ const Publisher::Subscriber* Publisher::find_node(const std::string& name) const
                                                                : &subscribers_.at(entry->second.back());
 }
 
-bool Publisher::has_confirmed(const std::string& name, const PendingCommand& command) const {
+ClientLink* Publisher::find_node_link(const std::string& name) const {
   const Subscriber* node = find_node(name);
-  return node != nullptr && node->confirmation.version.number >= command.commit_number &&
-         (node->confirmation.is_saved || !command.needs_every_node);
+  return node == nullptr ? nullptr : node->link;
+}
+
+bool Publisher::has_node_confirmed(const std::string& name, std::uint64_t number) const {
+  const Subscriber* node = find_node(name);
+  return node != nullptr && node->confirmation.version.number >= number;
+}
+
+bool Publisher::has_confirmed(const std::string& name, const PendingCommand& command) const {
+  return has_node_confirmed(name, command.commit_number) &&
+         (find_node(name)->confirmation.is_saved || !command.needs_every_node);
 }
 
 void Publisher::report_commit(ClientLink& link, const Command& command) {

@@ -12,7 +12,8 @@ namespace hst::controller {
 struct ClientLink {
   MessageChannel channel;
   PeerIdentity identity;
-  Subscribe subscription;  // Its `id` is zero without one.
+  Subscribe subscription;       // Its `id` is zero without one.
+  bool is_view_merged = false;  // The store has the records of the view with `subscription.version`.
   std::string announced_delay;
 
   // Empty unless a node has subscribed.
@@ -34,6 +35,15 @@ class Publisher {
   void remove_link(const ClientLink& link);
   void handle_page_request(const ClientLink& link);
   void handle_confirmation(const ClientLink& link, const ConfirmVersion& confirmation);
+  // The answer follows in send_updates(). It replaces an unanswered request.
+  void handle_lookup(const ClientLink& link, std::vector<std::string> keys);
+  // The next update of each subscriber says so.
+  void mark_verified();
+  bool is_verified() const { return is_verified_; }
+  // The link of the node's newest subscription that has had its fresh read, or null.
+  ClientLink* find_node_link(const std::string& name) const;
+  // Whether that subscription has applied the commit `number`.
+  bool has_node_confirmed(const std::string& name, std::uint64_t number) const;
   // Sends every pending update. The whole state must have committed.
   void send_updates();
   // The node of `link` has lost it, because the last commit has revoked its certificate.
@@ -48,6 +58,7 @@ class Publisher {
     bool owes_last_page = true;                           // Even an empty one.
     bool awaits_page_request = false;
     ConfirmVersion confirmation;
+    std::vector<std::string> lookup_keys;
   };
   struct PendingCommand {
     ClientLink* link = nullptr;
@@ -59,7 +70,11 @@ class Publisher {
   };
   using CommandIterator = std::list<PendingCommand>::iterator;
 
+  const ClusterState::CommitOrder& get_private_order(const ClientLink& link) const;
+  // Adds the record in the form that the subscriber gets, if it gets it.
+  void add_record(const Subscriber& subscriber, std::string_view key, RecordMap& records) const;
   void send_page(Subscriber& subscriber) const;
+  void answer_lookup(Subscriber& subscriber) const;
   const Subscriber* find_node(const std::string& name) const;
   bool has_confirmed(const std::string& name, const PendingCommand& command) const;
   // Finishes the commands that have waited only for `name`.
@@ -70,9 +85,11 @@ class Publisher {
   server::TimerQueue& timers_;
   std::map<ConnectionHandle, Subscriber> subscribers_;
   // In the order of their subscriptions. Only the last counts, since the others are usually dead processes.
-  std::map<std::string, std::vector<ConnectionHandle>> node_handles_;
+  // The tools have the empty name.
+  std::map<std::string, std::vector<ConnectionHandle>, std::less<>> node_handles_;
   std::set<ConnectionHandle> due_handles_;
-  std::uint64_t published_number_ = 0;
+  std::uint64_t published_number_ = state_.get_view().version.number;
+  bool is_verified_ = false;
   std::set<std::string> revoked_nodes_;
   std::list<PendingCommand> commands_;
 };

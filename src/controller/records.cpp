@@ -4,10 +4,9 @@
 
 #include <algorithm>
 #include <array>
-#include <charconv>
 #include <utility>
 
-#include "support/errors.h"
+#include "controller/field_reader.h"
 
 namespace hst::controller {
 namespace {
@@ -17,49 +16,7 @@ constexpr std::array<std::string_view, 4> kStateNames{"serving", "maintenance", 
 constexpr std::array<std::string_view, 2> kRoleNames{"admission", "gateway"};
 constexpr std::array kSharedAddressKinds{AddressKind::kControl, AddressKind::kPublic, AddressKind::kPeer};
 
-// Reads fields that each end with a space. The remainder may contain spaces.
-class FieldReader {
- public:
-  explicit FieldReader(std::string_view text) : text_(text), remainder_(text) {}
-
-  std::string_view read_field() {
-    const std::size_t size = remainder_.find(' ');
-    if (size == std::string_view::npos) throw_malformed_record();
-    return std::exchange(remainder_, remainder_.substr(size + 1)).substr(0, size);
-  }
-
-  template <typename Number = std::uint64_t>
-  Number read_number() {
-    const std::string_view field = read_field();
-    Number number{};
-    const auto [end, error] = std::from_chars(field.data(), field.data() + field.size(), number);
-    if (error != std::errc{} || end != field.data() + field.size()) throw_malformed_record();
-    return number;
-  }
-
-  template <typename Enum>
-  Enum read_choice(std::span<const std::string_view> names) {
-    const auto name = std::ranges::find(names, read_field());
-    if (name == names.end()) throw_malformed_record();
-    return static_cast<Enum>(name - names.begin());
-  }
-
-  std::string get_remainder() const { return std::string{remainder_}; }
-
-  [[noreturn]] void throw_malformed_record() const {
-    throw_invalid_input("malformed record {:.200?}", text_);
-  }
-
- private:
-  std::string_view text_;
-  std::string_view remainder_;
-};
-
 }  // namespace
-
-std::string_view get_sole_reader(std::string_view key) {
-  return key.starts_with(kProcessPrefix) ? key.substr(kProcessPrefix.size()) : std::string_view{};
-}
 
 std::string encode_record(const Record& record) {
   return fmt::format("{} {} {} {}", record.origin.term_id, record.origin.number, record.commit_number,
@@ -112,12 +69,13 @@ NodeRecord decode_node(std::string_view name, std::string_view value) {
 }
 
 std::string encode_process(const ProcessRecord& record) {
-  return fmt::format("{} {:d} {}", record.incarnation, record.has_old_disk, record.program_version);
+  return fmt::format("{} {} {} {}", record.start_count, record.incarnation, record.disk_epoch,
+                     record.program_version);
 }
 
 ProcessRecord decode_process(std::string_view value) {
   FieldReader reader{value};
-  return {reader.read_number(), reader.read_number() != 0, reader.get_remainder()};
+  return {reader.read_number(), reader.read_number(), reader.read_number(), reader.get_remainder()};
 }
 
 std::string_view View::get_value(std::string_view key) const {

@@ -14,14 +14,13 @@ inline constexpr std::string_view kClusterKey = "cluster";  // The value is the 
 inline constexpr std::string_view kTermPrefix = "terms/";
 inline constexpr std::string_view kNodePrefix = "nodes/";
 inline constexpr std::string_view kProcessPrefix = "processes/";
+inline constexpr std::string_view kLogPrefix = "logs/";
 inline constexpr std::string_view kOverridePrefix = "overrides/";
 inline constexpr std::string_view kRevocationPrefix = "revocations/";
 
 inline std::string make_key(std::string_view prefix, std::string_view name) {
   return std::string{prefix}.append(name);
 }
-// The one node whose view has `key`, or an empty string if every view has it.
-std::string_view get_sole_reader(std::string_view key);
 
 // Identifies a commit. After a rollback, `number` alone is ambiguous. The default precedes every commit.
 struct Version {
@@ -67,8 +66,10 @@ std::string encode_node(const NodeRecord& record);
 NodeRecord decode_node(std::string_view name, std::string_view value);
 
 struct ProcessRecord {
+  std::uint64_t start_count = 0;  // Of the registrations. A rebuild keeps the record with the higher one.
   std::uint64_t incarnation = 0;
-  bool has_old_disk = false;  // The disk lacked the incarnation that was recorded before this one.
+  // The last incarnation whose disk lacked the one that was recorded before it. Zero if none did.
+  std::uint64_t disk_epoch = 0;
   std::string program_version;
 };
 std::string encode_process(const ProcessRecord& record);

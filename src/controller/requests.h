@@ -6,6 +6,7 @@
 #include <vector>
 
 #include "controller/records.h"
+#include "hst/log_record.h"
 
 namespace hst::controller {
 
@@ -28,13 +29,21 @@ struct RegisterProcess {
   std::string program_version;
 };
 
-// Changes no record. It lets a term answer although `lost_nodes` have not presented their versions.
+// Merges `record` into the log's record.
+struct RecordLog {
+  LogRecord record;
+};
+
+// Changes no record. It lets a term answer, and be verified, although `lost_nodes` have not subscribed.
 struct RebuildStore {
   std::vector<std::string> lost_nodes;
   // One must be the controller's, because an old store cannot tell whether the operator is revoked.
   std::vector<Secret> status_secrets;
 };
 
-using Request = std::variant<ChangeDirectory, PublishNodes, RegisterProcess, RebuildStore>;
+using Request = std::variant<ChangeDirectory, PublishNodes, RegisterProcess, RebuildStore, RecordLog>;
+
+// Whether a node may send `request` in SubmitRequest. An operator may send no such request.
+inline bool is_node_request(const Request& request) { return std::holds_alternative<RecordLog>(request); }
 
 }  // namespace hst::controller

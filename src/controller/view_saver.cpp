@@ -87,10 +87,14 @@ void ViewSaver::submit_commit() {
 
 void ViewSaver::apply_updates(std::uint64_t last_sequence) {
   for (; !updates_.empty() && updates_.front().sequence <= last_sequence; updates_.pop_front()) {
-    const Update& update = updates_.front();
+    const Update& update = unsaved_updates_.emplace_back(std::move(updates_.front()));
     applied_sequence_ = update.sequence;
     confirmation_.version = update.version;
     if (config_.apply_callback(update.changes)) confirmation_.affected_number = update.version.number;
+  }
+  for (; !unsaved_updates_.empty() && unsaved_updates_.front().sequence <= saved_sequence_;
+       unsaved_updates_.pop_front()) {
+    config_.save_callback(unsaved_updates_.front().changes, unsaved_updates_.front().version);
   }
   apply_timer_.cancel_deadline();
   if (!updates_.empty()) apply_timer_.set_timeout(kSaveTimeout);

@@ -29,6 +29,8 @@ class ViewSaver {
     // Returns whether an override in `changes` concerns an account with sessions on the node.
     std::function<bool(const RecordMap& changes)> apply_callback;
     std::function<void(const ConfirmVersion&)> confirm_callback;
+    // Runs for each update once it is on the disk, and after its apply_callback.
+    std::function<void(const RecordMap& changes, const Version& version)> save_callback;
   };
 
   // `store` must run no callback after this object's destruction.
@@ -51,7 +53,8 @@ class ViewSaver {
   Config config_;
   MetadataStore& store_;
   server::TimerQueue& timers_;
-  std::deque<Update> updates_;  // Not applied yet.
+  std::deque<Update> updates_;          // Not applied yet.
+  std::deque<Update> unsaved_updates_;  // Applied, but not given to save_callback yet.
   std::uint64_t last_sequence_ = 0;
   std::uint64_t applied_sequence_ = 0;
   std::uint64_t saved_sequence_ = 0;

@@ -34,6 +34,26 @@ std::vector<std::string> list_awaited_nodes(const std::vector<ClusterNode>& memb
   return absent_nodes;
 }
 
+std::vector<std::string> list_unverified_nodes(const std::vector<ClusterNode>& members,
+                                               const std::map<std::string, bool>& subscriptions,
+                                               const std::vector<std::string>& lost_nodes) {
+  std::set<std::string> domains;
+  std::set<std::string> suspect_domains;
+  std::size_t suspect_count = 0;
+  std::vector<std::string> absent_nodes;
+  for (const ClusterNode& node : members) {
+    domains.insert(get_failure_domain(node));
+    const auto subscription = subscriptions.find(node.name);
+    const bool is_absent = subscription == subscriptions.end();
+    if (is_absent ? std::ranges::count(lost_nodes, node.name) > 0 : subscription->second) continue;
+    suspect_domains.insert(get_failure_domain(node));
+    ++suspect_count;
+    if (is_absent) absent_nodes.push_back(node.name);
+  }
+  if ((domains.size() > 1 ? suspect_domains.size() : suspect_count) <= 1) return {};
+  return absent_nodes;
+}
+
 DirectoryChange merge_released_directories(const ImportedStore& store,
                                            const std::vector<ClusterNode>& members,
                                            const std::vector<const ImportedEntries*>& views) {

@@ -16,6 +16,14 @@ std::vector<std::string> list_awaited_nodes(const std::vector<ClusterNode>& memb
                                             const Witnesses& witnesses,
                                             const std::vector<std::string>& lost_nodes, bool is_new_cluster);
 
+// Returns the suspect members that keep a term from being verified, or none. A member is suspect unless its
+// process in `subscriptions` has had an update from a verified term, and so has no old disk. Every private
+// record that matters is on the disks of two failure domains, so the suspects of one may be absent. If there
+// is only one domain, each node counts as a domain.
+std::vector<std::string> list_unverified_nodes(const std::vector<ClusterNode>& members,
+                                               const std::map<std::string, bool>& subscriptions,
+                                               const std::vector<std::string>& lost_nodes);
+
 // Merges what the nodes and the controller's machine (`store`) have from a release without a controller. It
 // drops the drain marks and overrides that name none of `members`.
 DirectoryChange merge_released_directories(const ImportedStore& store,

@@ -98,13 +98,13 @@ TEST(ClusterStateTest, DiskWithoutTheRecordedIncarnationIsRecordedAsOld) {
   Replica replica;
   const auto register_process = [&](std::vector<std::uint64_t> incarnations) {
     replica.commit_request(RegisterProcess{"a", std::move(incarnations)});
-    return decode_process(replica.state.get_view().get_value("processes/a")).has_old_disk;
+    return decode_process(replica.state.get_view().get_value("processes/a")).disk_epoch;
   };
-  EXPECT_FALSE(register_process({1}));
-  EXPECT_FALSE(register_process({1, 2, 3}));  // The second process has reached no controller.
-  EXPECT_TRUE(register_process({1, 4}));
-  EXPECT_TRUE(register_process({1, 4}));
-  EXPECT_FALSE(register_process({1, 4, 5}));
+  EXPECT_EQ(register_process({1}), 0);
+  EXPECT_EQ(register_process({1, 2, 3}), 0);  // The second process has reached no controller.
+  EXPECT_EQ(register_process({1, 4}), 4);
+  EXPECT_EQ(register_process({1, 4}), 4);
+  EXPECT_EQ(register_process({1, 4, 5}), 4);  // The process 4 may have crashed before it renewed a copy.
 }
 
 TEST(ClusterStateTest, RebuildRestoresLostWritesAndDeletionsInAnyOrderOfViews) {

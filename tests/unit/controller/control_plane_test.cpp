@@ -2,6 +2,8 @@
 
 #include <gmock/gmock.h>
 
+#include "controller/log_records.h"
+
 namespace hst::sim {
 namespace {
 
@@ -14,6 +16,13 @@ using testing::IsEmpty;
 Command make_revocation(const std::string& account) {
   return {.request = controller::ChangeDirectory{{.revocations = {{make_account_revocation(account), true}}}},
           .needs_every_node = true};
+}
+
+LogRecord make_log_record(std::uint64_t log, std::uint64_t generation,
+                          const std::vector<std::size_t>& nodes) {
+  LogRecord record{.log = Incarnation{log}, .rank = {generation}, .log_secret = {1}};
+  for (const std::size_t node : nodes) record.members.push_back({"server" + std::to_string(node)});
+  return record;
 }
 
 class ControlPlaneTest : public testing::Test {
@@ -34,6 +43,17 @@ class ControlPlaneTest : public testing::Test {
   bool is_revoked(std::size_t node, const std::string& account) const {
     return is_serving(node) &&
            plane_->find_directory(node)->revocations.contains(make_account_revocation(account));
+  }
+  LogRecordStore& get_log_records(std::size_t node) {
+    return get_node(node).get_program<ClientProgram>().get_log_records();
+  }
+  std::uint64_t get_recorded_generation(std::size_t node, std::uint64_t log) {
+    const LogRecord* record = get_log_records(node).find_log(Incarnation{log});
+    return record == nullptr ? 0 : record->rank.generation;
+  }
+  void submit_log(std::size_t node, const LogRecord& record) {
+    get_node(node).schedule_task({}, [&] { get_log_records(node).submit_log(record); });
+    simulation_.run_for(100ms);
   }
   void stop_servers() {
     for (Host* host : simulation_.get_servers()) host->kill_process();
@@ -124,6 +144,72 @@ TEST_F(ControlPlaneTest, EmptyDisksDoNotMakeANewClusterWhileANodeIsAbsent) {
   get_node(2).start_process();
   wait_for_convergence();
   EXPECT_TRUE(is_revoked(0, "mallory"));
+}
+
+TEST_F(ControlPlaneTest, LogRecordReachesOnlyTheNodesThatItHasEverListed) {
+  start_cluster({.node_count = 5});
+  submit_log(0, make_log_record(7, 1, {0, 1, 2}));
+  submit_log(0, make_log_record(7, 2, {0, 1, 3}));
+  submit_log(1, make_log_record(7, 1, {0, 1, 2}));  // It is outdated.
+  get_node(2).kill_process();
+  plane_->get_disk(2) = {};
+  get_node(2).start_process();
+  wait_for_convergence();
+  for (const std::size_t node : {0, 1, 2, 3}) EXPECT_EQ(get_recorded_generation(node, 7), 2) << node;
+  EXPECT_EQ(get_recorded_generation(4, 7), 0);
+
+  get_node(4).schedule_task({}, [&] { get_log_records(4).look_up_log(Incarnation{7}); });
+  simulation_.run_for(100ms);
+  const LogRecord* answer = get_log_records(4).find_looked_up_log(Incarnation{7});
+  ASSERT_NE(answer, nullptr);
+  EXPECT_EQ(answer->log_secret, Secret{1});
+  const controller::View& tool_view =
+      plane_->get_operator().get_program<ClientProgram>().get_client().get_view();
+  const LogRecord tool_record =
+      controller::decode_log(tool_view.get_value(controller::make_log_key(Incarnation{7})));
+  EXPECT_EQ(tool_record.members, answer->members);
+  EXPECT_EQ(tool_record.log_secret, Secret{});
+}
+
+TEST_F(ControlPlaneTest, RebuildMergesThePrivateRecordsOfEachNode) {
+  start_cluster({.node_count = 4, .domain_count = 4});
+  const MemoryDatabase old_store = plane_->get_store();
+  submit_log(0, make_log_record(7, 1, {0, 1}));
+  submit_log(2, make_log_record(8, 1, {2, 3}));
+  get_controller().kill_process();
+  plane_->get_store() = old_store;
+  get_controller().start_process();
+  simulation_.run_for(10s);
+  for (const std::uint64_t log : {7, 8})
+    EXPECT_NE(plane_->read_store().get_value(controller::make_log_key(Incarnation{log})), "") << log;
+}
+
+TEST_F(ControlPlaneTest, TermIsVerifiedOnlyIfAllSuspectNodesShareAFailureDomain) {
+  start_cluster({.node_count = 4, .domain_count = 4});
+  const auto is_verified = [&] {
+    simulation_.run_for(10s);
+    const controller::Controller& controller =
+        get_controller().get_program<ControllerProgram>().get_controller();
+    EXPECT_TRUE(controller.is_active());
+    return controller.is_verified();
+  };
+  get_node(3).kill_process();
+  get_controller().crash_process(10ms);
+  EXPECT_TRUE(is_verified());
+
+  get_controller().crash_process(100ms);
+  get_node(2).crash_process(10ms);  // Its disk may be as old as the store.
+  EXPECT_FALSE(is_verified());
+  bool has_read = false;
+  plane_->get_operator().schedule_task({}, [&] {
+    plane_->get_operator().get_program<ClientProgram>().get_client().request_verified_read(
+        [&] { has_read = true; });
+  });
+  EXPECT_FALSE(is_verified());
+  EXPECT_FALSE(has_read);
+  get_node(3).start_process();
+  EXPECT_TRUE(is_verified());
+  EXPECT_TRUE(has_read);
 }
 
 TEST_F(ControlPlaneTest, ViewOfAnotherClusterIsRejected) {

@@ -1,0 +1,83 @@
+// The controller's record of one log, and a node's access to such records. docs/internals/controller.md has
+// the rules.
+#pragma once
+
+#include <compare>
+#include <string>
+#include <vector>
+
+#include "hst/types.h"
+
+namespace hst {
+
+enum class LogState : std::uint8_t {
+  kOpen,
+  kSealed,
+  kFinished,  // It has no account or unsettled session left, so no node keeps its table or votes in it.
+};
+
+struct LogRecordMember {
+  std::string name;
+  SocketAddress public_address;
+  Incarnation original;
+  bool is_voter = true;
+
+  bool operator==(const LogRecordMember&) const = default;
+};
+
+// Orders the requests for one log. A member that only reports its generation uses term 0.
+struct LogRank {
+  // A quorum has synced its start, unless it is the first. Zero if the reporting node knows of no such one.
+  std::uint64_t generation = 0;
+  std::uint64_t term = 0;
+  std::uint64_t sequence = 0;
+
+  auto operator<=>(const LogRank&) const = default;
+};
+
+struct LogRecord {
+  Incarnation log;
+
+  // The request with the highest rank decides these. Later generations may have the same members.
+  LogRank rank;
+  std::uint64_t group_version = 0;
+  std::vector<LogRecordMember> members;     // Never empty. The owner's node is the first.
+  std::vector<std::string> proposed_names;  // The voters of the next generation. Empty without a proposal.
+  Bytes commit_history;                     // Only log groups decode it.
+  Secret log_secret{};                      // Zero for a consumer.
+
+  // These only advance, whatever the rank.
+  std::vector<std::string> listed_names;  // Every node that was a member or was proposed, in ascending order.
+  LogState state = LogState::kOpen;
+  std::uint64_t end_index = 0;     // Follows the seal. Zero while the log is open.
+  std::uint64_t end_position = 0;  // Of the seal. Zero if that is unknown.
+  bool may_lack_entries = false;   // A fault beyond P6 may have removed committed entries.
+
+  const std::string& get_owner_name() const { return members.front().name; }
+  const LogRecordMember* find_member(std::string_view name) const;
+  // Adds what `other`, a record or request of the same log, knows. Returns whether that changed anything.
+  bool merge_record(const LogRecord& other);
+  bool operator==(const LogRecord&) const = default;
+};
+
+// The records that list one node. No call blocks, and all work while no controller is active.
+class LogRecordStore {
+ public:
+  // The record on this node's disk, or null. It is valid and constant until the caller returns to its loop.
+  virtual const LogRecord* find_log(Incarnation log) const = 0;
+  // The logs whose records have changed since the last call. The first call lists all unfinished ones.
+  virtual std::vector<Incarnation> take_changed_logs() = 0;
+  virtual bool has_changed_logs() const = 0;
+  // Sends `request` to each controller that is active, until the record includes it.
+  virtual void submit_log(const LogRecord& request) = 0;
+  // For a log that does not list this node. Returns a recent answer, or null, and asks the controller again
+  // at a limited rate. The result is valid like that of find_log().
+  virtual const LogRecord* look_up_log(Incarnation log) = 0;
+  // The same without a question.
+  virtual const LogRecord* find_looked_up_log(Incarnation log) const = 0;
+
+ protected:
+  ~LogRecordStore() = default;
+};
+
+}  // namespace hst

@@ -1,0 +1,31 @@
+#include "hst/log_record.h"
+
+#include <algorithm>
+
+namespace hst {
+
+const LogRecordMember* LogRecord::find_member(std::string_view name) const {
+  const auto member = std::ranges::find(members, name, &LogRecordMember::name);
+  return member == members.end() ? nullptr : &*member;
+}
+
+bool LogRecord::merge_record(const LogRecord& other) {
+  LogRecord merged = members.empty() || other.rank > rank ? other : *this;
+  std::vector<std::string>& names = merged.listed_names;
+  for (const LogRecord* record : {static_cast<const LogRecord*>(this), &other}) {
+    names.insert(names.end(), record->listed_names.begin(), record->listed_names.end());
+    names.insert(names.end(), record->proposed_names.begin(), record->proposed_names.end());
+    for (const LogRecordMember& member : record->members) names.push_back(member.name);
+  }
+  std::ranges::sort(names);
+  names.erase(std::ranges::unique(names).begin(), names.end());
+  merged.state = std::max(state, other.state);
+  merged.end_index = std::max(end_index, other.end_index);
+  merged.end_position = std::max(end_position, other.end_position);
+  merged.may_lack_entries = may_lack_entries || other.may_lack_entries;
+  if (merged == *this) return false;
+  *this = std::move(merged);
+  return true;
+}
+
+}  // namespace hst

@@ -1,0 +1,89 @@
+#include "controller/node_log_records.h"
+
+#include "controller/log_records.h"
+
+namespace hst::controller {
+namespace {
+
+// A node cannot authenticate a client's query before it has the log's secret, so these bound what queries
+// for arbitrary logs cost the node and the controller.
+constexpr Duration kLookupInterval = std::chrono::milliseconds{250};
+constexpr std::size_t kMaxLookupLogCount = 256;
+constexpr Duration kLookupAnswerLifetime = std::chrono::minutes{1};
+
+}  // namespace
+
+NodeLogRecords::NodeLogRecords(NodeClient& client) : client_(client) {
+  const RecordMap& records = client.get_saved_view().records;
+  for (auto entry = records.lower_bound(kLogPrefix);
+       entry != records.end() && entry->first.starts_with(kLogPrefix); ++entry) {
+    const std::string& value = entry->second.value;
+    if (decode_log_state(value) != LogState::kFinished) changed_logs_.push_back(decode_log_id(value));
+  }
+  client.add_save_listener(std::bind_front(&NodeLogRecords::handle_save, this));
+  client.add_lookup_listener(std::bind_front(&NodeLogRecords::handle_lookup_answer, this));
+}
+
+const LogRecord* NodeLogRecords::find_log(Incarnation log) const {
+  if (const auto entry = decoded_records_.find(log); entry != decoded_records_.end()) return &entry->second;
+  const std::string_view value = client_.get_saved_view().get_value(make_log_key(log));
+  return value.empty() ? nullptr : &decoded_records_.emplace(log, decode_log(value)).first->second;
+}
+
+void NodeLogRecords::handle_save(const RecordMap& changes) {
+  for (const auto& [key, record] : changes) {
+    if (!key.starts_with(kLogPrefix)) continue;
+    decoded_records_.erase(changed_logs_.emplace_back(decode_log_id(record.value)));
+    const Request* request = client_.find_request(key);
+    if (request != nullptr && is_recorded(std::get<RecordLog>(*request).record)) client_.cancel_request(key);
+  }
+}
+
+bool NodeLogRecords::is_recorded(const LogRecord& request) const {
+  const std::string_view value = client_.get_client().get_view().get_value(make_log_key(request.log));
+  return !value.empty() && !decode_log(value).merge_record(request);
+}
+
+void NodeLogRecords::submit_log(const LogRecord& request) {
+  const std::string key = make_log_key(request.log);
+  const Request* pending = client_.find_request(key);
+  LogRecord record = pending != nullptr ? std::get<RecordLog>(*pending).record : LogRecord{};
+  if (!record.merge_record(request)) return;
+  if (is_recorded(record)) return client_.cancel_request(key);
+  client_.submit_request(key, RecordLog{std::move(record)});
+}
+
+const LogRecord* NodeLogRecords::look_up_log(Incarnation log) {
+  if (lookup_logs_.empty()) {
+    lookup_timer_.set_deadline(std::max(next_lookup_time_, client_.get_timers().get_time()));
+    client_.wake_driver();
+  }
+  if (lookup_logs_.size() < kMaxLookupLogCount) lookup_logs_.insert(log);
+  return find_looked_up_log(log);
+}
+
+const LogRecord* NodeLogRecords::find_looked_up_log(Incarnation log) const {
+  const auto entry = answers_.find(log);
+  return entry == answers_.end() ? nullptr : &entry->second.first;
+}
+
+void NodeLogRecords::send_lookups() {
+  const TimePoint now = client_.get_timers().get_time();
+  std::erase_if(answers_, [now](const auto& entry) { return entry.second.second <= now; });
+  next_lookup_time_ = now + kLookupInterval;
+  LookUpRecords lookup;
+  for (const Incarnation log : std::exchange(lookup_logs_, {})) lookup.keys.push_back(make_log_key(log));
+  client_.get_client().send_message(lookup);
+}
+
+void NodeLogRecords::handle_lookup_answer(const RecordMap& records) {
+  for (const auto& [key, record] : records) {
+    if (!key.starts_with(kLogPrefix)) continue;
+    const LogRecord answer = decode_log(record.value);
+    auto& [known_record, expiry_time] = answers_[answer.log];
+    known_record.merge_record(answer);
+    expiry_time = client_.get_timers().get_time() + kLookupAnswerLifetime;
+  }
+}
+
+}  // namespace hst::controller

@@ -1,0 +1,39 @@
+#pragma once
+
+#include <set>
+
+#include "controller/node_client.h"
+#include "hst/log_record.h"
+
+namespace hst::controller {
+
+// Gives a ReplicatedLog the `logs/` records of a NodeClient.
+class NodeLogRecords final : public LogRecordStore {
+ public:
+  // `client` must outlive this object, and get no event after its destruction.
+  explicit NodeLogRecords(NodeClient& client);
+
+  const LogRecord* find_log(Incarnation log) const override;
+  std::vector<Incarnation> take_changed_logs() override { return std::exchange(changed_logs_, {}); }
+  bool has_changed_logs() const override { return !changed_logs_.empty(); }
+  void submit_log(const LogRecord& request) override;
+  const LogRecord* look_up_log(Incarnation log) override;
+  const LogRecord* find_looked_up_log(Incarnation log) const override;
+
+ private:
+  void handle_save(const RecordMap& changes);
+  // Whether the client's view, which may be unsaved, includes `request`.
+  bool is_recorded(const LogRecord& request) const;
+  void send_lookups();
+  void handle_lookup_answer(const RecordMap& records);
+
+  NodeClient& client_;
+  mutable std::map<Incarnation, LogRecord> decoded_records_;  // Only those that find_log() has returned.
+  std::vector<Incarnation> changed_logs_;
+  std::set<Incarnation> lookup_logs_;                               // For the next question.
+  std::map<Incarnation, std::pair<LogRecord, TimePoint>> answers_;  // With their expiry times.
+  TimePoint next_lookup_time_ = TimePoint::min();
+  server::Timer lookup_timer_{client_.get_timers(), [this] { send_lookups(); }};
+};
+
+}  // namespace hst::controller
