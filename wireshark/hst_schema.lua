@@ -66,6 +66,7 @@ return {
     "END_REQUEST kind:end_kind" .. REASON,
     "STORE message:store_message",
     "STATE_COMMITTED",
+    "BACKGROUND last:boolean data:bytes",
   },
   cleartext_packets = {
     [0x80] = "HANDSHAKE client_route token:token from_client:boolean peer_link:boolean server_route"

@@ -143,6 +143,9 @@ class Endpoint {
   ConnectionHandle resume(const ResumeState& state);
   // With a delivery store, the bytes leave when every record up to the next poll_transmit() is committed.
   WriteResult write(ConnectionHandle handle, ByteView data);
+  // Like write(), for a backlog that orders and commits should precede. All such writes of the endpoint share
+  // one rate, which falls while they meet a delay, and each accepts only its part of that.
+  WriteResult write_background(ConnectionHandle handle, ByteView data);
   // The number of bytes that write() would accept now.
   std::size_t get_send_capacity(ConnectionHandle handle) const;
   // Asks for one Writable event when the saved offset advances or the send capacity grows.

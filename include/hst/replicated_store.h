@@ -142,6 +142,12 @@ class PeerNetwork {
   virtual void send_message(PeerLinkId link, ByteView message) = 0;
   // The number of bytes that the peer has not confirmed.
   virtual std::size_t get_backlog_size(PeerLinkId link) const = 0;
+  // For a message of any size that orders and commits should precede: it waits for its part of the endpoint's
+  // background rate. These messages keep their order, but those of send_message() overtake them. The sender
+  // bounds their backlog.
+  virtual void send_background_message(PeerLinkId link, Bytes message) = 0;
+  // The bytes of those messages that still wait. get_backlog_size() excludes them.
+  virtual std::size_t get_background_backlog_size(PeerLinkId link) const = 0;
   // For how long the other server has been silent on `link`, given a request that has been unanswered for
   // `request_age`. Zero while its other packets, or its recent delays, explain the wait.
   virtual Duration get_silence(PeerLinkId /*link*/, Duration request_age) const { return request_age; }

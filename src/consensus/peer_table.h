@@ -90,6 +90,17 @@ class PeerTable {
     if (!peer.link_) open_link(peer);
     if (peer.link_) send_on_link(*peer.link_, message);
   }
+  // Like send_message(), for bulk data: see PeerNetwork::send_background_message().
+  void send_background_message(Peer& peer, const core::WireMessage auto& message) {
+    if (!peer.link_) open_link(peer);
+    if (!peer.link_) return;
+    Bytes bytes;
+    core::append_tagged_message(bytes, message);
+    network_->send_background_message(peer.link_->get_id(), std::move(bytes));
+  }
+  std::size_t get_background_backlog_size(const Peer& peer) const {
+    return peer.link_ ? network_->get_background_backlog_size(peer.link_->get_id()) : 0;
+  }
   // Does nothing while the previous ping is unanswered, or younger than `min_interval`.
   void send_ping(Peer& peer, Duration min_interval);
   // A peer's silence is measured only while it is monitored in every tick, or probed.

@@ -35,6 +35,7 @@ void Dispatcher::advance_time(TimePoint now) {
     connection.apply_liveness_deadline();
     context_.schedule(connection.get_handle());
   }
+  background_pacer_.grant_due_turns();
   if (!context_.application.events.empty() && context_.wakeup_callback) context_.wakeup_callback();
   listener_.expire_handshakes();
   context_.early_handshakes->expire_handshakes();
@@ -343,7 +344,7 @@ TimePoint Dispatcher::get_next_deadline() const {
     return context_.now;
   return std::min({context_.scheduler.get_next_deadline(), listener_.get_deadline(),
                    context_.early_handshakes->get_deadline(), store_poller_.get_deadline(),
-                   peer_router_.get_deadline()});
+                   peer_router_.get_deadline(), background_pacer_.get_deadline()});
 }
 
 }  // namespace hst::core

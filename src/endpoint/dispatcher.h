@@ -41,6 +41,7 @@ class Dispatcher {
   EndpointContext& get_context() { return context_; }
   ConnectionTable& get_table() { return table_; }
   PeerRouter& get_peer_router() { return peer_router_; }
+  BackgroundPacer& get_background_pacer() { return background_pacer_; }
   Duration get_peer_silence(const HandoffTarget& target) const;
 
  private:
@@ -66,7 +67,8 @@ class Dispatcher {
   EndpointContext context_;
   ConnectionTable table_{context_};
   Listener listener_{context_, table_};
-  PeerRouter peer_router_{context_, table_};
+  BackgroundPacer background_pacer_{context_, table_};
+  PeerRouter peer_router_{context_, table_, background_pacer_};
   StatusResponder status_responder_{context_, table_};
   StorePoller store_poller_{context_, table_, status_responder_, peer_router_};
   IngressQueue ingress_queue_;

@@ -90,6 +90,13 @@ WriteResult Endpoint::write(ConnectionHandle handle, ByteView data) {
   return connection == nullptr ? WriteResult{Status::kClosed} : connection->write(data);
 }
 
+WriteResult Endpoint::write_background(ConnectionHandle handle, ByteView data) {
+  Connection* connection = implementation_->schedule_connection(handle);
+  if (connection == nullptr) return {Status::kClosed};
+  return connection->write(
+      data.first(implementation_->get_background_pacer().acquire_bytes(*connection, data.size())));
+}
+
 std::size_t Endpoint::get_send_capacity(ConnectionHandle handle) const {
   const Connection* connection = implementation_->find_connection(handle);
   return connection == nullptr ? 0 : connection->get_send_capacity();

@@ -30,7 +30,13 @@ void FrameChannel::receive_bytes(Endpoint& endpoint, ConnectionHandle handle) {
 }
 
 void FrameChannel::send_bytes(Endpoint& endpoint, ConnectionHandle handle) {
-  if (!get_output().empty()) consume_output(endpoint.write(handle, get_output()).size);
+  // A consumer that follows the log gets less at a time, and does not wait for those that read a backlog.
+  constexpr std::size_t kMinBacklogSize = 16 << 10;
+  const ByteView output = get_output();
+  if (output.empty()) return;
+  const bool is_backlog = output.size() >= kMinBacklogSize;
+  consume_output(
+      (is_backlog ? endpoint.write_background(handle, output) : endpoint.write(handle, output)).size);
 }
 
 std::optional<ByteView> FrameChannel::read_frame() {

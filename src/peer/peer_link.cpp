@@ -20,6 +20,29 @@ void PeerLink::send_urgent_message(const PeerMessage& message) {
   send_message(message);
 }
 
+void PeerLink::queue_background_message(Bytes message) {
+  background_size_ += message.size();
+  background_queue_.push_back(std::move(message));
+}
+
+void PeerLink::flush_background_messages(BackgroundPacer& pacer) {
+  while (!background_queue_.empty()) {
+    const ByteView remainder = ByteView(background_queue_.front()).subspan(background_offset_);
+    const std::size_t size = pacer.acquire_bytes(use_connection(), remainder.size());
+    const bool is_last = size == remainder.size();
+    if (size > 0) send_message({.body = BackgroundMessage{is_last, remainder.first(size)}});
+    background_size_ -= size;
+    background_offset_ = is_last ? 0 : background_offset_ + size;
+    if (!is_last) return;
+    background_queue_.pop_front();
+  }
+}
+
+std::optional<Bytes> PeerLink::add_background_part(const BackgroundMessage& part) {
+  background_input_.insert(background_input_.end(), part.data.begin(), part.data.end());
+  return part.is_last ? std::optional(std::exchange(background_input_, {})) : std::nullopt;
+}
+
 void PeerLink::read_messages(const std::function<void(const PeerMessage&)>& handler) {
   while (const std::size_t size = get_peer_message_size(connection_.peek())) {
     const std::optional<PeerMessage> message = decode_peer_message(connection_.peek().first(size));

@@ -1,6 +1,8 @@
 #pragma once
 
-#include "connection/connection.h"
+#include <list>
+
+#include "peer/background_pacer.h"
 
 namespace hst::core {
 
@@ -16,6 +18,13 @@ class PeerLink {
   void send_datagram(const PeerMessage& message);
   // Reliable. The message may also arrive once more, ahead of earlier ones.
   void send_urgent_message(const PeerMessage& message);
+  // Queues `message` for flush_background_messages().
+  void queue_background_message(Bytes message);
+  // Sends the part of the queue that `pacer` allows. Call it again for each Writable event.
+  void flush_background_messages(BackgroundPacer& pacer);
+  std::size_t get_background_backlog_size() const { return background_size_; }
+  // Returns the message that `part` completes.
+  std::optional<Bytes> add_background_part(const BackgroundMessage& part);
   // Calls `handler` for each complete message that has arrived.
   void read_messages(const std::function<void(const PeerMessage&)>& handler);
   // Fails the link unless the server `name` is a compatible member of the cluster. `identity` is empty until
@@ -45,6 +54,10 @@ class PeerLink {
 
   EndpointContext& context_;
   Connection& connection_;
+  std::list<Bytes> background_queue_;
+  std::size_t background_offset_ = 0;  // The part of the first queued message that has been sent.
+  std::size_t background_size_ = 0;
+  Bytes background_input_;
 };
 
 }  // namespace hst::core

@@ -246,6 +246,18 @@ std::size_t PeerRouter::get_backlog_size(PeerLinkId link) const {
   return peer_link == nullptr ? 0 : peer_link->get_backlog().get_size();
 }
 
+void PeerRouter::send_background_message(PeerLinkId link, Bytes message) {
+  PeerLink* peer_link = find_link(link);
+  if (peer_link == nullptr) return;
+  peer_link->queue_background_message(std::move(message));
+  peer_link->flush_background_messages(background_pacer_);
+}
+
+std::size_t PeerRouter::get_background_backlog_size(PeerLinkId link) const {
+  const PeerLink* peer_link = find_link(link);
+  return peer_link == nullptr ? 0 : peer_link->get_background_backlog_size();
+}
+
 Duration PeerRouter::get_silence(PeerLinkId link, Duration request_age) const {
   const PeerLink* peer_link = find_link(link);
   return peer_link == nullptr ? request_age : peer_link->get_silence(request_age);
@@ -300,6 +312,7 @@ void PeerRouter::handle_event(const Event& event) {
     link.read_messages([&](const PeerMessage& message) { dispatch_message(event.handle, peer, message); });
   } else if (std::holds_alternative<Writable>(event.details)) {
     for (const ConnectionHandle user : peer->bulk_users) context_.schedule(user);
+    if (peer->control_link) peer->control_link->flush_background_messages(background_pacer_);
   } else if (const auto* closed = std::get_if<Closed>(&event.details)) {
     peers_by_link_.erase(event.handle);
     offers_.remove_link(event.handle);
@@ -311,6 +324,11 @@ void PeerRouter::handle_event(const Event& event) {
 
 void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<Peer>& peer,
                                   const PeerMessage& message) {
+  if (const auto* part = std::get_if<BackgroundMessage>(&message.body)) {
+    const auto data = peer->control_link ? peer->control_link->add_background_part(*part) : std::nullopt;
+    if (data) dispatch_message(link, peer, {.body = StoreMessage{*data}});
+    return;
+  }
   if (const auto* store_message = std::get_if<StoreMessage>(&message.body)) {
     if (context_.recorder.get_replicated_store() == nullptr) return;
     peer->keep_alive();

@@ -4,7 +4,7 @@
 
 #include <map>
 
-#include "connection/connection_table.h"
+#include "peer/background_pacer.h"
 #include "peer/offer_queue.h"
 #include "peer/peer_link.h"
 
@@ -13,7 +13,8 @@ namespace hst::core {
 // Owns an endpoint's peer links, and routes their messages to the handoffs and the replicated store.
 class PeerRouter final : public PeerNetwork {
  public:
-  PeerRouter(EndpointContext& context, ConnectionTable& table) : context_(context), table_(table) {}
+  PeerRouter(EndpointContext& context, ConnectionTable& table, BackgroundPacer& background_pacer)
+      : context_(context), table_(table), background_pacer_(background_pacer) {}
   ~PeerRouter();
 
   // See Endpoint.
@@ -41,6 +42,8 @@ class PeerRouter final : public PeerNetwork {
   void close_link(PeerLinkId link) override;
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
+  void send_background_message(PeerLinkId link, Bytes message) override;
+  std::size_t get_background_backlog_size(PeerLinkId link) const override;
   Duration get_silence(PeerLinkId link, Duration request_age) const override;
   bool is_unreplicated(PeerLinkId link) const override;
 
@@ -77,6 +80,7 @@ class PeerRouter final : public PeerNetwork {
 
   EndpointContext& context_;
   ConnectionTable& table_;
+  BackgroundPacer& background_pacer_;
   std::map<PeerKey, std::shared_ptr<Peer>> target_peers_;
   std::map<ConnectionHandle, std::shared_ptr<Peer>> peers_by_link_;
   OfferQueue offers_;

@@ -12,6 +12,7 @@ std::size_t get_payload_size(const PeerMessage::Body& body) {
                         [](const ChunkMessage& chunk) { return chunk.data.size(); },
                         [](const StateMessage& message) { return message.state.application_state.size(); },
                         [](const StoreMessage& message) { return message.data.size(); },
+                        [](const BackgroundMessage& message) { return message.data.size(); },
                         [](const auto&) { return std::size_t{0}; },
                     },
                     body);

@@ -148,10 +148,18 @@ struct StateCommittedMessage {
   HST_WIRE_FIELDS()
 };
 
+// A part of a StoreMessage's data, which other messages may overtake.
+struct BackgroundMessage {
+  static constexpr std::uint8_t kType = 11;
+  bool is_last = false;
+  ByteView data;
+  HST_WIRE_FIELDS(is_last, data)
+};
+
 struct PeerMessage {
-  using Body =
-      std::variant<OfferMessage, AcceptMessage, RefuseMessage, ChunkMessage, StateMessage, VoteMessage,
-                   ForgottenMessage, EndRequestMessage, StoreMessage, StateCommittedMessage>;
+  using Body = std::variant<OfferMessage, AcceptMessage, RefuseMessage, ChunkMessage, StateMessage,
+                            VoteMessage, ForgottenMessage, EndRequestMessage, StoreMessage,
+                            StateCommittedMessage, BackgroundMessage>;
   ConnectionEpoch attempt;
   Body body;
 };

@@ -37,6 +37,13 @@ PeerLinkId Process::open_link(const std::string& name, const SocketAddress&) {
 void Process::close_link(PeerLinkId link) { cluster.links_.at(link).has_failed = true; }
 
 void Process::send_message(PeerLinkId link, ByteView message) {
+  EXPECT_LE(message.size(), kMaxMessageSize);
+  send_background_message(link, Bytes(message.begin(), message.end()));
+  EXPECT_LE(cluster.links_.at(link).get_end(*this).backlog_size, kMaxBacklogSize);
+}
+
+// This network has one queue. The simulator's links let other messages overtake these.
+void Process::send_background_message(PeerLinkId link, Bytes message) {
   if (cluster.drops_redirects &&
       std::holds_alternative<replication::Redirect>(replication::decode_message(message).value()))
     return;
@@ -49,12 +56,10 @@ void Process::send_message(PeerLinkId link, ByteView message) {
   if (cluster.generate_random(10) == 0)
     delay += cluster.options_.max_extra_delay * cluster.generate_random(101) / 100;
   delay += end.byte_duration * (cluster.get_untransferred_size(end) + message.size());
-  end.output.emplace_back(cluster.now_ + delay, Bytes(message.begin(), message.end()));
   end.backlog_size += message.size();
   ++sent_message_count;
   sent_size += message.size();
-  EXPECT_LE(message.size(), kMaxMessageSize);
-  EXPECT_LE(end.backlog_size, kMaxBacklogSize);
+  end.output.emplace_back(cluster.now_ + delay, std::move(message));
 }
 
 std::size_t Process::get_backlog_size(PeerLinkId link) const {

@@ -28,6 +28,8 @@ struct Process final : PeerNetwork {
   void close_link(PeerLinkId link) override;
   void send_message(PeerLinkId link, ByteView message) override;
   std::size_t get_backlog_size(PeerLinkId link) const override;
+  void send_background_message(PeerLinkId link, Bytes message) override;
+  std::size_t get_background_backlog_size(PeerLinkId link) const override { return get_backlog_size(link); }
   Duration get_silence(PeerLinkId link, Duration request_age) const override;
 
   bool is_running() const { return log && !is_paused; }
