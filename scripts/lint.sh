@@ -15,7 +15,8 @@ list_files '\.lua$' | xargs -r luacheck --quiet
 list_files '\.py$' | xargs -r black --quiet --check --diff --line-length 110
 list_files '\.py$' | xargs -r flake8 --max-line-length 110 --extend-ignore E203
 # Each directory is checked separately, because scripts in different directories may have the same name.
-list_files '\.py$' | xargs -r dirname | sort -u | MYPYPATH=python xargs -r -n 1 mypy --strict --no-error-summary
+list_files '\.py$' | xargs -r dirname | sort -u | MYPYPATH=python:clients/conformance xargs -r -n 1 mypy --strict --no-error-summary
+[[ -z $(list_files '\.(java|ts|m?js)$') ]] || scripts/build-clients.sh --lint
 
 # Configures build/lint. The whole tree is linted as unity batches, because most of the time goes to the headers.
 list_translation_units() {
