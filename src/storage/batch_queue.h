@@ -3,15 +3,10 @@
 #include <deque>
 #include <mutex>
 
+#include "storage/commit.h"
 #include "storage/segment_writer.h"
 
 namespace hst::storage {
-
-enum class Urgency : std::uint8_t {
-  kLazy,       // Waits briefly for another submission, to share its sync.
-  kNormal,     // Waits only for the running sync.
-  kImmediate,  // The caller is blocked.
-};
 
 // Passes batches from the log's caller to its sync worker. Submissions that wait together become one batch.
 // The first of them is moved and the others are copied, and none wakes a worker that will look at the queue

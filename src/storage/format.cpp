@@ -1,8 +1,6 @@
 #include "storage/format.h"
 
 #include <fmt/core.h>
-#define XXH_INLINE_ALL
-#include <xxhash.h>
 
 #include <algorithm>
 #include <charconv>
@@ -33,16 +31,7 @@ std::uint64_t compute_header_checksum(ByteView header, std::uint64_t seed = 0) {
   return compute_checksum(header.subspan(sizeof(std::uint64_t)), seed);
 }
 
-template <typename Value>
-void store_value(const Value& value, MutableByteView output) {
-  std::copy_n(view_value(value).begin(), sizeof value, output.begin());
-}
-
 }  // namespace
-
-std::uint64_t compute_checksum(ByteView bytes, std::uint64_t seed) {
-  return XXH3_64bits_withSeed(bytes.data(), bytes.size(), seed);
-}
 
 std::string get_segment_name(std::uint64_t number) { return fmt::format("{:012}.segment", number); }
 

@@ -2,22 +2,16 @@
 #pragma once
 
 #include <algorithm>
-#include <bit>
-#include <cstring>
 #include <optional>
 
 #include "hst/delivery_log.h"
-#include "hst/log_file_system.h"
+#include "storage/encoding.h"
 #include "wire/message_buffer.h"
 
 namespace hst::storage {
 
-static_assert(std::endian::native == std::endian::little, "the structures are stored in host byte order");
-
 // Version 2 adds the batch kinds of replicated logs, and version 3 the block size and compaction.
 inline constexpr std::uint64_t kFormatVersion = 3;
-// The unit that an interrupted write either stores or skips.
-inline constexpr std::size_t kSectorSize = 512;
 // The first and the last sector of a segment each hold a copy of its header.
 inline constexpr std::size_t kSegmentOverhead = 2 * kSectorSize;
 
@@ -82,29 +76,9 @@ struct Predecessor {
 };
 static_assert(sizeof(Predecessor) == 16);
 
-// Requires sizeof(Value) <= bytes.size().
-template <typename Value>
-Value load_value(ByteView bytes) {
-  static_assert(std::has_unique_object_representations_v<Value>);
-  Value value;
-  std::memcpy(&value, bytes.data(), sizeof(Value));
-  return value;
-}
-
-template <typename Value>
-ByteView view_value(const Value& value) {
-  static_assert(std::has_unique_object_representations_v<Value>);
-  return {reinterpret_cast<const std::uint8_t*>(&value), sizeof(Value)};
-}
-
-constexpr std::uint64_t round_up(std::uint64_t size, std::uint64_t block_size) {
-  return (size + block_size - 1) / block_size * block_size;
-}
 constexpr std::uint64_t get_batch_size(const SegmentHeader& segment, const BatchHeader& header) {
   return round_up(sizeof(BatchHeader) + header.body_size, segment.block_size);
 }
-
-std::uint64_t compute_checksum(ByteView bytes, std::uint64_t seed = 0);
 
 std::string get_segment_name(std::uint64_t number);
 // In ascending order. Other files are ignored.

@@ -7,17 +7,9 @@
 #include "storage/delivery_index.h"
 #include "storage/log_scanner.h"
 #include "storage/process_history.h"
+#include "storage/recovered_generation.h"
 
 namespace hst::storage {
-
-// What an earlier process synced of a generation that it had not released.
-struct RecoveredGeneration {
-  GenerationId id;
-  Bytes state;  // Of the last save_state().
-  std::uint64_t begin_index = 0;
-  std::uint64_t commit_index = 0;  // A lower bound: the entries before it are committed.
-  std::vector<Entry> entries;      // From `begin_index` on. After damage a prefix, as on an old disk.
-};
 
 struct RecoveredLog {
   std::vector<SegmentSummary> segments;  // Oldest first.

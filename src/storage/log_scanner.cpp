@@ -148,7 +148,7 @@ class LogScanner {
     }
     current_->summary.is_complete = has_ended && !current_->is_damaged;
     summary_.incarnations.push_back(current_->summary);
-    summary_.history.set_end_position(current_->summary.incarnation, current_->summary.end_position);
+    summary_.history.end_process(current_->summary.end_position, current_->summary.is_complete);
   }
 
   void add_batch(const BatchHeader& header) {

@@ -9,11 +9,6 @@
 
 namespace hst::storage {
 
-struct RunningCommit {
-  std::uint64_t position = 0;
-  std::uint64_t write_size = 0;  // Of its batch, and of the spare if it has had to wait for that.
-};
-
 // One thread calls it. The sync worker commits the batches. The maintenance worker prepares segments, applies
 // retention and measures the free space, none of which may delay a commit. The compaction worker rewrites and
 // verifies old segments.

@@ -9,28 +9,6 @@
 namespace hst::storage {
 namespace {
 
-// A bad sector makes every read of its page in the kernel's cache fail.
-constexpr std::size_t kCachePageSize = 4096;
-
-// LogFile::read_at(), with zeros for each page that fails twice. They are neither a batch nor filler, so a
-// bad sector has the effect of a corrupt one.
-std::size_t read_pages(const LogFile& file, std::uint64_t offset, MutableByteView buffer) try {
-  return file.read_at(offset, buffer);
-} catch (const Error&) {
-  for (std::size_t index = 0; index < buffer.size();) {
-    const MutableByteView page = buffer.subspan(
-        index, std::min(kCachePageSize - (offset + index) % kCachePageSize, buffer.size() - index));
-    try {
-      if (const std::size_t size = file.read_at(offset + index, page); size < page.size())
-        return index + size;
-    } catch (const Error&) {
-      std::ranges::fill(page, 0);
-    }
-    index += page.size();
-  }
-  return buffer.size();
-}
-
 std::optional<SegmentHeader> find_header_copy(const LogFile& file) {
   const std::uint64_t file_size = file.get_status().size;
   std::array<std::uint8_t, kSectorSize> sector;

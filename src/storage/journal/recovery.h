@@ -1,0 +1,42 @@
+// Reads what earlier processes left in the journal: docs/internals/journal.md, "Recovery".
+#pragma once
+
+#include "storage/journal/generation_table.h"
+#include "storage/recovered_generation.h"
+
+namespace hst::storage {
+
+struct RecoveredJournal {
+  struct File {
+    std::uint64_t number = 0;
+    std::uint64_t size = 0;
+    std::uint64_t use = 0;  // The highest of its sectors.
+    // The next recovery needs it to reach the same verdict, until a new process has synced its first batch.
+    bool is_evidence = false;
+  };
+
+  std::vector<RecoveredGeneration> generations;  // In ascending order of `id`. It includes the passes.
+  std::string node_name;                         // Empty for a DeliveryLog.
+  // Its last process is the journal's last writer. For a live writer, that one is not complete.
+  DiskHistory history;
+  // One message for each part that is corrupt or missing. A torn write is no damage.
+  std::vector<std::string> damage;
+  bool is_copy = false;    // The newest file is not the one that was written.
+  bool is_closed = false;  // The last writer has called Journal::close().
+
+  // For the next writer.
+  journal::GenerationTable table;
+  std::vector<File> files;
+
+  // For the operator: `damage`, and that a copy may be outdated.
+  std::vector<std::string> list_warnings() const;
+};
+
+// For a directory without a writer. It waits for the last write of a killed one, and syncs the files, so that
+// the result rests on what the device holds. It changes no file.
+RecoveredJournal recover_journal(LogFileSystem& file_system);
+// The same without that wait and those syncs. With `is_live`, a writer may be changing the files. The result
+// can then include a batch that is not synced yet, whose commit marks are true nevertheless.
+RecoveredJournal read_journal(LogFileSystem& file_system, bool is_live);
+
+}  // namespace hst::storage

@@ -1,0 +1,1 @@
+hst_add_test(journal_test hst_storage hst_sim_disk hst_test_support)
