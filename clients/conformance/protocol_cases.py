@@ -155,7 +155,7 @@ async def test_stalled_reader_stops_acknowledging_and_resumes_exactly(trial: Tri
     connection.reset_connection()
     connection = await trial.accept_session()
     await connection.read_body(MessageType.CONTINUE)
-    reading = asyncio.create_task(trial.read_output(len(output)))
+    reading = trial.start_reading_output(len(output))
     await connection.read_for(0.3)  # The client reads its buffer, which the edge has not repeated yet.
     await connection.send_data(output[connection.sent_offset :])
     trial.close_input()
@@ -279,7 +279,7 @@ async def test_echo_survives_random_failures(trial: Trial) -> None:
     await trial.start_edge()
     await trial.start_client(data)
     trial.close_input()
-    reading = asyncio.create_task(trial.read_output(len(data)))
+    reading = trial.start_reading_output(len(data))
     saved_offset = 0
     while True:
         connection, logon = await trial.receive_logon()

@@ -81,6 +81,12 @@ class Trial:
         assert self._process.stdout
         return await (self._process.stdout.read() if size < 0 else self._process.stdout.readexactly(size))
 
+    def start_reading_output(self, size: int) -> asyncio.Task[bytes]:
+        task = asyncio.create_task(self.read_output(size))
+        self.exit_stack.push_async_callback(asyncio.wait, [task])
+        self.exit_stack.callback(task.cancel)
+        return task
+
     async def receive_logon(self) -> tuple[MockConnection, Logon]:
         connection = await self.connections.get()
         logon = await connection.read_logon()
