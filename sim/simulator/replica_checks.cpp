@@ -3,6 +3,7 @@
 #include <ranges>
 #include <utility>
 
+#include "sim/simulator/chunk_checks.h"
 #include "sim/simulator/violation.h"
 
 namespace hst::sim {
@@ -92,13 +93,14 @@ void wait_for_repair(Simulation& simulation) {
 
 void verify_surviving_logs(Simulation& simulation, std::size_t lost_machine_count) {
   std::vector<std::vector<DeliveryRecord>> records(simulation.get_histories().size());
-  replay_cluster_logs(select_surviving_disks(simulation, lost_machine_count),
-                      [&](const ReplayedRecord& record) {
-                        const ConnectionHistory& history = *simulation.find_history(record.connection);
-                        history.verify_log_payload(record);
-                        records[history.get_index()].push_back(
-                            {record.connection, record.epoch, record.begin_offset, record.end_offset});
-                      });
+  const std::vector<LogFileSystem*> disks = select_surviving_disks(simulation, lost_machine_count);
+  verify_chunks(simulation, disks);
+  replay_cluster_logs(disks, [&](const ReplayedRecord& record) {
+    const ConnectionHistory& history = *simulation.find_history(record.connection);
+    history.verify_log_payload(record);
+    records[history.get_index()].push_back(
+        {record.connection, record.epoch, record.begin_offset, record.end_offset});
+  });
   for (const ConnectionHistory& history : simulation.get_histories())
     verify_records(history, std::move(records[history.get_index()]));
 }

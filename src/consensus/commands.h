@@ -6,8 +6,7 @@
 #include <variant>
 
 #include "consensus/generation.h"
-#include "storage/entry.h"
-#include "storage/seal_command.h"
+#include "storage/chunks/chunk_boundary.h"
 #include "wire/peer_messages.h"
 #include "wire/successor.h"
 
@@ -63,6 +62,7 @@ struct RetireCommand {
   HST_WIRE_FIELDS(ownership)
 };
 
+using storage::MarkCommand;
 using storage::SealCommand;
 
 // Removes the ownerships that have ended before `end_index`. Only the owner appends it.
@@ -74,20 +74,20 @@ struct ExpireCommand {
 
 // The last entry of a generation.
 struct CloseCommand {
-  static constexpr std::uint8_t kType = 5;
+  static constexpr std::uint8_t kType = storage::kCloseCommandType;
   std::vector<Member> next_members;
   HST_WIRE_FIELDS(next_members)
 };
 
 // The last entry of a generation of a sealed log. The next one begins with the snapshot and the SealCommand.
 struct MoveCommand {
-  static constexpr std::uint8_t kType = 6;
+  static constexpr std::uint8_t kType = storage::kMoveCommandType;
   std::vector<Member> next_members;
   HST_WIRE_FIELDS(next_members)
 };
 
 using Command = std::variant<FenceCommand, ResumeCommand, SealCommand, ExpireCommand, CloseCommand,
-                             MoveCommand, RetireCommand>;
+                             MoveCommand, RetireCommand, MarkCommand>;
 
 // Null unless `command` ends its generation.
 const std::vector<Member>* find_next_members(const Command& command);

@@ -328,11 +328,13 @@ void HeldLog::append_proposals(Leader& leader) {
 
 void HeldLog::save_committed_entries(const CommitHistory& history) {
   get_mutable_replica().advance_commit_index(history);
+  append_chunk_entries();
   writer_.write_changes(get_mutable_replica());
 }
 
 void HeldLog::release_storage(const CommitHistory& history) {
   save_committed_entries(history);
+  context_.storage.get_chunks().close_log(id_);
   writer_.release_generation();
 }
 
@@ -371,7 +373,21 @@ void HeldLog::start_generation(Replica replica) {
                        fmt::join(get_generation().list_member_names(), ", ")));
 }
 
+// It also passes entries that this node will never apply, because it leaves their generation.
+void HeldLog::append_chunk_entries() {
+  const Replica& replica = get_replica();
+  if (table_.is_sealed()) return;
+  for (chunk_end_index_ = std::max(chunk_end_index_, replica.get_begin_index());
+       chunk_end_index_ < replica.get_commit_index(); ++chunk_end_index_) {
+    const storage::EntryView entry = to_storage_entry(replica.get_entry(chunk_end_index_));
+    context_.storage.get_chunks().append_entry({id_, get_generation().number},
+                                               get_generation().get_owner_name(), chunk_end_index_, entry);
+    if (storage::find_seal(entry)) return;
+  }
+}
+
 void HeldLog::apply_committed_entries() {
+  append_chunk_entries();
   if (applied_index_ >= get_replica().get_commit_index()) return;
   // The storage learns of the commit before a CloseCommand replaces the replica.
   writer_.write_changes(get_mutable_replica());
@@ -405,6 +421,7 @@ void HeldLog::apply_command(std::uint64_t index, const Command& command) {
                  },
                  [&](const SealCommand& seal) { apply_seal(index, seal); },
                  [&](const ExpireCommand& expire) { table_.apply_expire(expire); },
+                 [](const MarkCommand&) {},
                  [&](const CloseCommand& close) { apply_close(index, close.next_members); },
                  [&](const MoveCommand& move) { apply_close(index, move.next_members); },
              },

@@ -114,6 +114,7 @@ class HeldLog {
   void append_proposals(Leader& leader);
   void save_committed_entries(const CommitHistory& history);
   void start_generation(Replica replica);
+  void append_chunk_entries();
   void apply_committed_entries();
   void apply_command(std::uint64_t index, const Command& command);
   void apply_seal(std::uint64_t index, const SealCommand& command);
@@ -125,6 +126,7 @@ class HeldLog {
   ReplicaWriter writer_;
   OwnershipTable table_;
   std::uint64_t applied_index_;
+  std::uint64_t chunk_end_index_ = 0;  // The chunk store has got the entries before it.
   std::uint64_t recovered_commit_index_ = 0;
   std::uint64_t reported_index_ = 0;  // The synced end index at the last DiskReport.
   OwnerMonitor owner_monitor_;

@@ -70,6 +70,8 @@ void LogOwner::run_update(bool is_tick) {
   }
   if (has_quorum_) commit_probe_.append_if_due(log->get_replica(), *leader);
   if (is_tick) append_expiry(*log, *leader);
+  if (context_.storage.get_chunks().poll_mark(log->get_id(), log->get_replica().get_end_index()))
+    leader->append_command(MarkCommand{});
   if (next_members_) {
     close_generation(*leader, *std::exchange(next_members_, std::nullopt));
   } else if (is_generation_complete(log->get_replica(), *leader)) {

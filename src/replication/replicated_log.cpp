@@ -130,6 +130,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   // A disk that syncs at once, or a change of role or generation, makes another update due.
   void run_updates() {
     if (!is_attached()) return;
+    group_storage.get_chunks().poll_results();
     while (sync_queue.poll_progress() || schedule.is_update_due() || peers.can_flush_links()) {
       const bool is_tick = schedule.begin_update();
       peers.flush_links();

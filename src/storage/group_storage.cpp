@@ -19,6 +19,7 @@ GroupStorage::GroupStorage(LogFileSystem& file_system, const DeliveryLogConfig& 
     : file_system_(file_system),
       node_name_(std::move(node_name)),
       log_(file_system, config, &cache),
+      chunks_(file_system, select_chunk_limits(config), [this] { log_.report_progress(); }),
       submitted_position_(log_.get_durable_position()) {
   // Naming their holder makes the logs that were written without replication subject to repair.
   for (const LogDescription& log : log_.get_catalog().list_logs()) {
@@ -150,7 +151,9 @@ void GroupStorage::append_copy(GenerationId id, std::uint64_t index, const Entry
   open_batch_.append_item(EntryItem{.generation = id, .is_copy = true, .index = index, .entry = entry});
 }
 
-std::optional<std::string> GroupStorage::get_failure() const { return log_.get_failure(); }
+std::optional<std::string> GroupStorage::get_failure() const {
+  return chunks_.get_failure() ? chunks_.get_failure() : log_.get_failure();
+}
 
 std::optional<GenerationId> GroupStorage::poll_rewrite_request() {
   log_.update_indexes();
@@ -168,6 +171,7 @@ void GroupStorage::set_progress_callback(std::function<void()> callback) {
 void GroupStorage::flush_changes() {
   submit_changes();
   log_.flush_batches();
+  chunks_.flush_changes();
 }
 
 // The facts are true whether or not this disk stores them, so the feed learns them at once.

@@ -5,6 +5,7 @@
 #include <string>
 
 #include "hst/delivery_log.h"
+#include "storage/chunks/chunk_store.h"
 #include "storage/physical_log.h"
 
 namespace hst::storage {
@@ -122,6 +123,8 @@ class GroupStorage {
   std::vector<Duration> take_sync_durations() { return log_.take_sync_durations(); }
   // The catalog of the committed ranges that this node holds, and asynchronous reads of them.
   LogSource& get_source() { return log_.get_source(); }
+  // The history of the logs. Its results cause the progress callback too.
+  ChunkStore& get_chunks() { return chunks_; }
 
  private:
   struct Passes {
@@ -140,6 +143,7 @@ class GroupStorage {
   LogFileSystem& file_system_;
   const std::string node_name_;
   PhysicalLog log_;
+  ChunkStore chunks_;
   std::vector<RecoveredGeneration> generations_;
   std::map<Incarnation, std::vector<Bytes>> recovered_passes_;
   std::map<Incarnation, Passes> passes_;

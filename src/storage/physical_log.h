@@ -34,6 +34,8 @@ class PhysicalLog {
   std::optional<RunningCommit> find_running_commit() const;
   std::uint64_t get_queued_size() const { return queue_.get_size(); }
   void set_progress_callback(std::function<void()> callback);
+  // Calls that callback. Any thread may call it.
+  void report_progress();
 
   // The kernel reports a write-back error once, so a retried sync could succeed without storing anything. The
   // first failure therefore ends all writing.
@@ -83,7 +85,6 @@ class PhysicalLog {
   Duration run_compaction_step();
   void apply_retention();
   bool advance_shrinking();
-  void report_progress();
 
   LogFileSystem& file_system_;
   const std::uint64_t max_segment_size_;

@@ -15,11 +15,15 @@ struct SealCommand {
   HST_WIRE_FIELDS(may_lack_entries)
 };
 
-inline bool is_lossy_seal(const Entry& entry) {
-  if (entry.kind != kCommandEntryKind) return false;
+inline std::optional<SealCommand> find_seal(const EntryView& entry) {
+  if (entry.kind != kCommandEntryKind) return std::nullopt;
   ByteView data = entry.data;
   const auto command = core::decode_tagged_message<std::variant<SealCommand>>(data);
-  return command && std::get<SealCommand>(*command).may_lack_entries;
+  return command ? std::optional(std::get<SealCommand>(*command)) : std::nullopt;
+}
+
+inline bool is_lossy_seal(const Entry& entry) {
+  return find_seal(view_entry(entry)).value_or(SealCommand{}).may_lack_entries;
 }
 
 }  // namespace hst::storage

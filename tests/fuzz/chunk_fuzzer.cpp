@@ -40,7 +40,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   parse_chunk_files({std::string(to_text(input))});
 
   const EntryView entry{.data = input};
-  ChunkWriter writer({}, 0);
+  ChunkWriter writer({}, {}, 0);
   writer.append_entry(entry);
   writer.read_entries(0).visit_entries([&](std::uint64_t, const EntryView& stored) {
     HST_CHECK(list_delivery_indexes(stored) == list_delivery_indexes(entry),

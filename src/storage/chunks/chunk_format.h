@@ -27,9 +27,10 @@ struct ChunkBlockInfo {
 };
 
 struct ChunkHeader {
-  ChunkInfo chunk;  // Its file_size and hash are zero.
+  ChunkInfo chunk;         // Its file_size and hash are zero.
+  std::string owner_name;  // Of the node that wrote the log. Empty if a converted log names none.
   std::vector<ChunkBlockInfo> blocks;
-  HST_WIRE_FIELDS(chunk, blocks)
+  HST_WIRE_FIELDS(chunk, owner_name, blocks)
 };
 
 }  // namespace hst::storage

@@ -33,6 +33,7 @@ bool ChunkReader::read_header() {
   reader.read(header);
 
   info_ = header.chunk;
+  owner_name_ = std::move(header.owner_name);
   info_.hash = prefix.hash;
   info_.file_size = sizeof prefix + prefix.header_size;
   std::uint64_t index = info_.range.begin;

@@ -16,6 +16,7 @@ class ChunkReader {
   static std::optional<ChunkReader> open_bytes(ByteView file);
 
   const ChunkInfo& get_info() const { return info_; }
+  const std::string& get_owner_name() const { return owner_name_; }
   // The entries from `index` on, up to about kChunkReadSize or a damaged block. Empty if the chunk lacks
   // `index`, or its block is damaged.
   ChunkEntries read_entries(std::uint64_t index) const;
@@ -44,6 +45,7 @@ class ChunkReader {
   ByteView bytes_;
   std::uint64_t readable_size_ = 0;
   ChunkInfo info_;
+  std::string owner_name_;
   std::vector<Block> blocks_;
 };
 

@@ -21,6 +21,12 @@ ChunkFiles recover_chunk_files(LogFileSystem& file_system) {
 
 }  // namespace
 
+ChunkLimits select_chunk_limits(const DeliveryLogConfig& config) {
+  const ChunkLimits defaults;
+  return {std::min({defaults.size, config.segment_size, config.retention_size / 16}),
+          std::min(defaults.age, config.retention_age / 4)};
+}
+
 ChunkStore::ChunkStore(LogFileSystem& file_system, ChunkLimits limits,
                        std::function<void()> progress_callback)
     : file_system_(file_system),
@@ -79,7 +85,8 @@ void ChunkStore::flush_changes() {
   }
 }
 
-void ChunkStore::append_entry(GenerationId generation, std::uint64_t index, const EntryView& entry) {
+void ChunkStore::append_entry(GenerationId generation, const std::string& owner_name, std::uint64_t index,
+                              const EntryView& entry) {
   if (const auto existing = open_logs_.find(generation.log); existing != open_logs_.end()) {
     OpenLog& log = existing->second;
     if (index < log.next_index) return;
@@ -90,7 +97,7 @@ void ChunkStore::append_entry(GenerationId generation, std::uint64_t index, cons
   }
   if (index < get_floor(generation.log) || files_.intact.find_chunk(generation.log, index)) return;
   OpenLog& log = open_logs_[generation.log];
-  log.open_chunk = std::make_shared<ChunkWriter>(generation, index);
+  log.open_chunk = std::make_shared<ChunkWriter>(generation, owner_name, index);
   append_to_open_chunk(log, entry);
 }
 
@@ -130,11 +137,11 @@ bool ChunkStore::poll_mark(Incarnation id, std::uint64_t next_index) {
   const auto entry = open_logs_.find(id);
   if (entry == open_logs_.end()) return false;
   OpenLog& log = entry->second;
-  if (!log.open_chunk || log.next_index < log.mark_end_index) return false;
+  if (!log.first_record_time || log.next_index < log.mark_end_index) return false;
   // A clock that was set back ends the chunk too.
-  const bool is_old = log.first_record_time &&
-                      std::chrono::abs(file_system_.get_time() - *log.first_record_time) >= limits_.age;
-  if (!is_old && log.open_chunk->get_info().file_size < limits_.size) return false;
+  if (log.open_chunk->get_info().file_size < limits_.size &&
+      std::chrono::abs(file_system_.get_time() - *log.first_record_time) < limits_.age)
+    return false;
   log.mark_end_index = next_index + 1;
   return true;
 }

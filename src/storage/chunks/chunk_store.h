@@ -4,6 +4,7 @@
 #include <deque>
 #include <future>
 
+#include "hst/delivery_log.h"
 #include "storage/chunks/chunk_boundary.h"
 #include "storage/chunks/chunk_catalog.h"
 #include "storage/chunks/chunk_file_worker.h"
@@ -16,6 +17,8 @@ struct ChunkLimits {
   std::uint64_t size = std::uint64_t{8} << 20;
   Duration age = std::chrono::seconds{60};
 };
+// Retention removes whole chunks, so one must be a small part of what it keeps.
+ChunkLimits select_chunk_limits(const DeliveryLogConfig& config);
 
 // One thread calls it. Only the constructor, flush_changes() and the destructor wait for the disk, and only
 // the constructor throws. Two background workers do the file work: one changes the directory, one reads.
@@ -38,7 +41,8 @@ class ChunkStore {
   // Adds a committed entry, up to and including the log's first seal. It ignores an entry that it has. After
   // a start, pass every entry from the last required index on. If entries are skipped, the open chunk ends
   // before them, so its bounds differ from those of other holders.
-  void append_entry(GenerationId generation, std::uint64_t index, const EntryView& entry);
+  void append_entry(GenerationId generation, const std::string& owner_name, std::uint64_t index,
+                    const EntryView& entry);
   // Ends the open chunk, because this node has left the log's group before a boundary.
   void close_log(Incarnation log);
   // The first appended entry that no synced chunk has, or UINT64_MAX. The journal must keep the entries from

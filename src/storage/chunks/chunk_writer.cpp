@@ -6,11 +6,12 @@
 
 namespace hst::storage {
 
-ChunkWriter::ChunkWriter(GenerationId generation, std::uint64_t first_index)
+ChunkWriter::ChunkWriter(GenerationId generation, std::string owner_name, std::uint64_t first_index)
     : info_{.log = generation.log,
             .range = {first_index, first_index},
             .generation = generation.number,
-            .max_time = SystemTime::min()} {}
+            .max_time = SystemTime::min()},
+      owner_name_(std::move(owner_name)) {}
 
 void ChunkWriter::append_entry(const EntryView& entry) {
   if (blocks_.empty() || blocks_.back().data.size() >= kChunkBlockSize) {
@@ -36,7 +37,7 @@ void ChunkWriter::finish_chunk() {
   HST_CHECK(!blocks_.empty() && header_.empty(), "the chunk at first_index={} is empty or finished",
             info_.range.begin);
   finish_block();
-  ChunkHeader header{info_};
+  ChunkHeader header{info_, owner_name_};
   header.chunk.file_size = 0;
   for (const Block& block : blocks_)
     header.blocks.push_back({block.range.end - block.range.begin, block.data.size(), block.checksum});

@@ -8,7 +8,7 @@ namespace hst::storage {
 // Builds one chunk in memory. Its bytes depend only on the arguments.
 class ChunkWriter {
  public:
-  ChunkWriter(GenerationId generation, std::uint64_t first_index);
+  ChunkWriter(GenerationId generation, std::string owner_name, std::uint64_t first_index);
 
   void append_entry(const EntryView& entry);
   // Requires an entry. Only const functions may follow.
@@ -31,6 +31,7 @@ class ChunkWriter {
   void finish_block();
 
   ChunkInfo info_;
+  std::string owner_name_;
   std::vector<Block> blocks_;
   Bytes header_;  // With its prefix.
 };

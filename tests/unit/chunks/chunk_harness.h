@@ -34,7 +34,7 @@ inline Entry make_log_entry(std::uint64_t index, std::size_t order_size = 100) {
 }
 
 inline ChunkWriter make_chunk(IndexRange range, std::size_t order_size = 100) {
-  ChunkWriter writer(kGeneration, range.begin);
+  ChunkWriter writer(kGeneration, "owner", range.begin);
   for (std::uint64_t index = range.begin; index < range.end; ++index)
     writer.append_entry(view_entry(make_log_entry(index, order_size)));
   writer.finish_chunk();

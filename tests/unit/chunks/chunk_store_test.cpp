@@ -15,7 +15,7 @@ struct Holder {
   }
   void append_entries(IndexRange range, std::size_t order_size = 100) {
     for (std::uint64_t index = range.begin; index < range.end; ++index)
-      store->append_entry(kGeneration, index, view_entry(make_log_entry(index, order_size)));
+      store->append_entry(kGeneration, "owner", index, view_entry(make_log_entry(index, order_size)));
     store->poll_results();
   }
   void advance_time(Duration duration) {

@@ -31,9 +31,11 @@ struct BlockedRetentionFixture : GroupFixture {
     EXPECT_TRUE(workload.is_acknowledged(ownership));
   }
 
+  // Without the chunks, whose retention is the controller's.
   std::uint64_t get_directory_size() {
     std::uint64_t size = 0;
-    for (const auto& [name, image] : cluster.get_disk(0).take_snapshot()) size += image.bytes.size();
+    for (const auto& [name, image] : cluster.get_disk(0).take_snapshot())
+      size += name.starts_with("chunk-") ? 0 : image.bytes.size();
     return size;
   }
 };
