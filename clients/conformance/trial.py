@@ -83,7 +83,7 @@ class Trial:
 
     def start_reading_output(self, size: int) -> asyncio.Task[bytes]:
         task = asyncio.create_task(self.read_output(size))
-        self.exit_stack.push_async_callback(asyncio.wait, [task])
+        self.exit_stack.push_async_callback(lambda: asyncio.wait([task]))
         self.exit_stack.callback(task.cancel)
         return task
 
