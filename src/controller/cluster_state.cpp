@@ -6,6 +6,7 @@
 
 #include "controller/log_records.h"
 #include "controller/record_kinds.h"
+#include "controller/span_records.h"
 #include "metadata/metadata_types.h"
 
 namespace hst::controller {
@@ -206,6 +207,7 @@ void ClusterState::apply_changes(RecordMap& changes, const Version& version) {
 }
 
 void ClusterState::store_record(const std::string& key, const Record& record) {
+  if (is_deleted_span(key, record)) return erase_record(key);
   auto& [stored_key, stored] = *view_.records.try_emplace(key).first;
   if (key.starts_with(kOverridePrefix) || key.starts_with(kRevocationPrefix)) {
     std::size_t& count = key.starts_with(kOverridePrefix) ? override_count_ : revocation_count_;
@@ -216,6 +218,16 @@ void ClusterState::store_record(const std::string& key, const Record& record) {
   }
   index_record(stored_key, stored.commit_number, record);
   stored = record;
+}
+
+void ClusterState::erase_record(const std::string& key) {
+  const auto entry = view_.records.find(key);
+  if (entry == view_.records.end()) return;
+  const std::pair<std::uint64_t, std::string_view> position{entry->second.commit_number, key};
+  private_order_.erase(position);
+  for (const ReaderMap::iterator reader : readers_.at(key)) reader->second.erase(position);
+  readers_.erase(key);
+  view_.records.erase(entry);
 }
 
 void ClusterState::index_record(std::string_view key, std::uint64_t previous_number, const Record& record) {

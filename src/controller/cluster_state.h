@@ -68,6 +68,8 @@ class ClusterState {
   // Has no effect if the record has that value.
   void plan_value(std::string key, std::string value, RecordMap& changes) const;
   void store_record(const std::string& key, const Record& record);
+  // For a private record.
+  void erase_record(const std::string& key);
   // `key` is that of the stored record, which still has `previous_number`.
   void index_record(std::string_view key, std::uint64_t previous_number, const Record& record);
 

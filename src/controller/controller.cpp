@@ -90,6 +90,8 @@ void Controller::accept_link(ConnectionHandle handle, const PeerIdentity& identi
 void Controller::reset_link(ClientLink& link) {
   if (term_) {
     const ConnectionHandle handle = link.channel.get_handle();
+    if (term_->publisher.find_node_link(link.get_node_name()) == &link)
+      term_->spans.handle_disconnection(link.get_node_name(), timers_.get_time());
     term_->publisher.remove_link(link);
     term_->released_views.cancel_request(link);
     term_->waiting_handles.erase(handle);
@@ -160,6 +162,10 @@ void Controller::handle_message(ClientLink& link, Message message) {
                  [&](Command& command) { handle_command(link, std::move(command)); },
                  [&](SubmitRequest& submission) { handle_submission(link, std::move(submission.request)); },
                  [&](LookUpRecords& lookup) { term_->publisher.handle_lookup(link, std::move(lookup.keys)); },
+                 [&](HolderReport& report) {
+                   if (term_->publisher.find_node_link(link.get_node_name()) == &link)
+                     term_->spans.handle_report(link.get_node_name(), std::move(report), timers_.get_time());
+                 },
                  [](const auto&) { throw_invalid_input("only a controller may send this message"); }},
       message);
 }
@@ -396,8 +402,21 @@ void Controller::run_due_work() {
   timers_.run_due_timers();
   if (!term_keeper_.is_idle()) return;
   term_->publisher.send_updates();
+  const bool has_span_changes = is_active() && plan_spans();
   if (std::exchange(term_->has_new_input, false)) start_batch();
+  if (has_span_changes && term_keeper_.is_idle()) term_keeper_.commit_changes([this] { finish_batch({}); });
   if (term_keeper_.is_idle()) term_keeper_.renew_term_if_due();
+}
+
+bool Controller::plan_spans() {
+  RecordMap changes = term_->spans.plan_changes(is_verified(), timers_.get_time());
+  span_timer_.set_deadline(term_->spans.get_next_deadline());
+  for (const auto& [name, status] : term_->spans.take_status_changes()) {
+    if (ClientLink* link = term_->publisher.find_node_link(name)) link->channel.send_message(status);
+  }
+  const bool has_changes = !changes.empty();
+  term_keeper_.stage_changes(std::move(changes));
+  return has_changes;
 }
 
 std::optional<Refusal> Controller::stage_request(const Request& request) {
@@ -474,7 +493,9 @@ void Controller::finish_batch(const Batch& batch) {
   Publisher& publisher = term_->publisher;
   for (const auto& [handle, id] : batch.subscriptions) {
     const auto link = links_.find(handle);
-    if (link != links_.end() && link->second.subscription.id == id) publisher.add_subscriber(link->second);
+    if (link == links_.end() || link->second.subscription.id != id) continue;
+    term_->spans.handle_disconnection(link->second.get_node_name(), timers_.get_time());
+    publisher.add_subscriber(link->second);
   }
   if (!batch.subscriptions.empty() || !batch.commands.empty()) update_verification();
   publisher.send_updates();

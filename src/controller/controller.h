@@ -3,6 +3,7 @@
 
 #include "controller/publisher.h"
 #include "controller/released_views.h"
+#include "controller/span_keeper.h"
 #include "controller/term_keeper.h"
 #include "controller/witnesses.h"
 #include "hst/server.h"
@@ -63,10 +64,11 @@ class Controller {
   // Everything that ends with a term.
   struct Term {
     Term(const ClusterState& cluster_state, server::TimerQueue& timers)
-        : state(cluster_state), publisher(cluster_state, timers) {}
+        : state(cluster_state), publisher(cluster_state, timers), spans(cluster_state, timers.get_time()) {}
 
     const ClusterState& state;
     Publisher publisher;
+    SpanKeeper spans;
     bool is_active = false;
     std::set<ConnectionHandle> waiting_handles;  // Their subscriptions await a batch.
     bool has_new_input = false;                  // Since the last attempt to start a batch.
@@ -113,6 +115,8 @@ class Controller {
   // Returns whether the subscription may be answered.
   bool register_process(const ClientLink& link);
   void update_verification();
+  // Returns whether it has staged changes.
+  bool plan_spans();
   void start_batch();
   void finish_batch(const Batch& batch);
 
@@ -124,6 +128,7 @@ class Controller {
   std::size_t server_link_count_ = 0;
   TermKeeper term_keeper_;
   std::optional<Term> term_;
+  server::Timer span_timer_{timers_, [] {}};  // Only wakes the caller of run_due_work().
   std::string logged_delay_;
   server::Timer delay_timer_{timers_, [this] { announce_delays(); }};
 };

@@ -5,6 +5,7 @@
 #include <algorithm>
 
 #include "controller/record_kinds.h"
+#include "controller/span_records.h"
 #include "support/errors.h"
 
 namespace hst::controller {
@@ -131,6 +132,7 @@ void ControllerClient::handle_message(Link& link, Message message) {
                         [&](const FoundRecords& answer) {
                           if (lookup_callback_) lookup_callback_(answer.records);
                         },
+                        [&](SpanStatus& status) { span_status_ = std::move(status); },
                         [&](const CommandResult& result) { deliver_result(result); },
                         [](const auto&) { throw_invalid_input("only a client may send this message"); }},
              message);
@@ -148,7 +150,8 @@ void ControllerClient::handle_page(RecordPage page) {
   }
   if (!page.is_last) return subscription_.link->channel->send_message(RequestPage{request_.id});
   page.records = std::exchange(subscription_.received_records, {});
-  for (const auto& [key, record] : page.records) view_.records.insert_or_assign(key, record);
+  add_span_deletions(view_.records, page.records);
+  apply_record_changes(view_.records, page.records);
   view_.version = page.version;
   released_view_.clear();
   rejection_.clear();

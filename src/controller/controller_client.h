@@ -48,6 +48,8 @@ class ControllerClient {
   bool is_verified() const { return subscription_.is_verified; }
   // Differs for each subscription.
   std::uint64_t get_subscription_id() const { return request_.id; }
+  // The last one that a controller has sent to this node.
+  const SpanStatus& get_span_status() const { return span_status_; }
   // Why no controller answers, as far as that is known.
   std::string describe_delay() const;
   // Why the last link that was closed for this client's identity or view was closed. Empty if none was.
@@ -112,6 +114,7 @@ class ControllerClient {
   std::map<std::uint64_t, PendingCommand> commands_;
   std::uint64_t last_command_id_ = 0;
   std::string rejection_;
+  SpanStatus span_status_;
 };
 
 }  // namespace hst::controller

@@ -1,6 +1,7 @@
 #include "controller/node_client.h"
 
 #include "controller/record_kinds.h"
+#include "controller/span_records.h"
 
 namespace hst::controller {
 namespace {
@@ -24,7 +25,13 @@ NodeClient::NodeClient(NodeClientConfig config, Endpoint& endpoint, MetadataStor
       wake_callback_(std::move(config.wake_callback)),
       timers_(timers),
       saved_view_{select_private_records(config.saved.view.records), config.saved.view.version},
-      saver_({config.saved.head, std::move(config.apply_callback),
+      saver_({config.saved.head,
+              [this, callback = std::move(config.apply_callback)](const RecordMap& changes,
+                                                                  const Version& version) {
+                applied_version_ = version;
+                for (const RecordListener& listener : apply_listeners_) listener(changes);
+                return callback(changes);
+              },
               [this](const ConfirmVersion& confirmation) { client_.send_message(confirmation); },
               std::bind_front(&NodeClient::handle_save, this)},
              store, timers),
@@ -48,7 +55,7 @@ void NodeClient::handle_update(RecordMap changes) {
 
 void NodeClient::handle_save(const RecordMap& changes, const Version& version) {
   const RecordMap records = select_private_records(changes);
-  for (const auto& [key, record] : records) saved_view_.records.insert_or_assign(key, record);
+  apply_record_changes(saved_view_.records, records);
   saved_view_.version = version;
   is_saved_view_fresh_ = true;
   for (const RecordListener& listener : save_listeners_) listener(records);

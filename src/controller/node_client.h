@@ -37,6 +37,10 @@ class NodeClient {
   // `listener` runs after each update of get_saved_view(), with the private records that have changed. It
   // must stay valid as long as this object gets events.
   void add_save_listener(RecordListener listener) { save_listeners_.push_back(std::move(listener)); }
+  // Likewise, with all changed records, when the node acts on an update, which may be unsaved.
+  void add_apply_listener(RecordListener listener) { apply_listeners_.push_back(std::move(listener)); }
+  // Of that update. The default precedes this process's fresh read.
+  const Version& get_applied_version() const { return applied_version_; }
   // Likewise, for the answers to LookUpRecords.
   void add_lookup_listener(RecordListener listener) { lookup_listeners_.push_back(std::move(listener)); }
 
@@ -60,6 +64,8 @@ class NodeClient {
   View saved_view_;
   bool is_saved_view_fresh_ = false;
   std::vector<RecordListener> save_listeners_;
+  Version applied_version_;
+  std::vector<RecordListener> apply_listeners_;
   std::vector<RecordListener> lookup_listeners_;
   std::map<std::string, Request> requests_;
   std::uint64_t subscription_id_ = 0;  // Of the last update.

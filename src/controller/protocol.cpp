@@ -2,6 +2,7 @@
 
 #include "controller/log_records.h"
 #include "controller/record_kinds.h"
+#include "controller/span_messages.h"
 #include "server/json_codec.h"
 
 // A record is a string, which takes a third of the time of an object.
@@ -46,7 +47,7 @@ constexpr std::string_view kRequestTypes[] = {"change_directory", "publish_nodes
 constexpr std::string_view kMessageTypes[] = {
     "subscribe",      "request_page",    "record_page",    "confirm_version",       "command",
     "announce_term",  "announce_delay",  "command_result", "request_released_view", "released_view",
-    "submit_request", "look_up_records", "found_records"};
+    "submit_request", "look_up_records", "found_records",  "holder_report",         "span_status"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<Request>);
 static_assert(std::size(kMessageTypes) == std::variant_size_v<Message>);
 

@@ -5,6 +5,7 @@
 
 #include "controller/requests.h"
 #include "hst/endpoint_config.h"
+#include "hst/span_types.h"
 #include "migration/imported_entries.h"
 
 namespace hst::controller {
@@ -120,7 +121,7 @@ struct CommandResult {
 
 using Message = std::variant<Subscribe, RequestPage, RecordPage, ConfirmVersion, Command, AnnounceTerm,
                              AnnounceDelay, CommandResult, RequestReleasedView, ReleasedView, SubmitRequest,
-                             LookUpRecords, FoundRecords>;
+                             LookUpRecords, FoundRecords, HolderReport, SpanStatus>;
 
 // Lines exclude the newline. The decoder throws Error.
 std::string encode_request(const Request& request);

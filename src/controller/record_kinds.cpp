@@ -2,6 +2,7 @@
 
 #include "controller/log_records.h"
 #include "controller/records.h"
+#include "controller/span_records.h"
 
 namespace hst::controller {
 namespace {
@@ -19,6 +20,8 @@ std::string merge_process_values(std::string_view stored_value, std::string_view
 constexpr RecordKind kPrivateKinds[] = {
     {kProcessPrefix, list_process_readers, merge_process_values},
     {kLogPrefix, list_log_readers, merge_log_values, redact_log_value},
+    {kSpanPrefix, list_span_readers, merge_span_values},
+    {kFloorPrefix, list_floor_readers, merge_floor_values},
 };
 
 }  // namespace

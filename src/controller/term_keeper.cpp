@@ -1,5 +1,6 @@
 #include "controller/term_keeper.h"
 
+#include "controller/span_records.h"
 #include "support/logging.h"
 
 namespace hst::controller {
@@ -95,7 +96,7 @@ StoreCallback TermKeeper::require_own_head(std::function<void(const StoreResult&
 void TermKeeper::stage_changes(RecordMap changes) {
   if (changes.empty()) return;
   state_->apply_changes(changes, get_version(head_.make_next_version()));
-  for (const auto& [key, record] : changes) staged_changes_[key] = encode_record(record);
+  for (const auto& [key, record] : changes) staged_changes_[key] = encode_stored_record(key, record);
 }
 
 void TermKeeper::commit_changes(std::function<void()> callback) {

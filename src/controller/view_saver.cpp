@@ -1,5 +1,6 @@
 #include "controller/view_saver.h"
 
+#include "controller/span_records.h"
 #include "support/logging.h"
 
 namespace hst::controller {
@@ -54,7 +55,7 @@ SavedView open_saved_view(MetadataDatabase& database, std::uint64_t incarnation)
 }
 
 void ViewSaver::add_update(RecordMap changes, const Version& version) {
-  for (const auto& [key, record] : changes) unsubmitted_changes_[key] = encode_record(record);
+  for (const auto& [key, record] : changes) unsubmitted_changes_[key] = encode_stored_record(key, record);
   unsubmitted_changes_[kVersionKey] = encode_record({.origin = version});
   updates_.push_back({++last_sequence_, std::move(changes), version});
   apply_timer_.set_timeout(has_failed_ ? Duration{} : kSaveTimeout);
@@ -90,7 +91,8 @@ void ViewSaver::apply_updates(std::uint64_t last_sequence) {
     const Update& update = unsaved_updates_.emplace_back(std::move(updates_.front()));
     applied_sequence_ = update.sequence;
     confirmation_.version = update.version;
-    if (config_.apply_callback(update.changes)) confirmation_.affected_number = update.version.number;
+    if (config_.apply_callback(update.changes, update.version))
+      confirmation_.affected_number = update.version.number;
   }
   for (; !unsaved_updates_.empty() && unsaved_updates_.front().sequence <= saved_sequence_;
        unsaved_updates_.pop_front()) {

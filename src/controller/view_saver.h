@@ -27,7 +27,7 @@ class ViewSaver {
   struct Config {
     MetadataHead head;  // That of the SavedView.
     // Returns whether an override in `changes` concerns an account with sessions on the node.
-    std::function<bool(const RecordMap& changes)> apply_callback;
+    std::function<bool(const RecordMap& changes, const Version& version)> apply_callback;
     std::function<void(const ConfirmVersion&)> confirm_callback;
     // Runs for each update once it is on the disk, and after its apply_callback.
     std::function<void(const RecordMap& changes, const Version& version)> save_callback;

@@ -16,13 +16,6 @@ namespace {
 
 constexpr char kEscapeCharacter = '\x1b';  // No account name contains it.
 
-// FNV-1a, then mixed. Unlike std::hash and absl::Hash, it is equal in every process and version.
-std::uint64_t hash_text(std::string_view text) {
-  std::uint64_t hash = 0xcbf29ce484222325;
-  for (const std::uint8_t byte : to_bytes(text)) hash = (hash ^ byte) * 0x100000001b3;
-  return mix_bits(hash);
-}
-
 // By AddressKind, except kMetrics.
 constexpr std::array kAddressFields{&ClusterNode::control_address, &ClusterNode::listen_address,
                                     &ClusterNode::public_address, &ClusterNode::peer_address};
