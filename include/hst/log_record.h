@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "hst/address.h"
 #include "hst/types.h"
 
 namespace hst {

@@ -183,11 +183,13 @@ void MemoryDisk::corrupt_random_file(Corruption corruption) {
 MemoryDisk::Snapshot MemoryDisk::take_snapshot() const {
   Snapshot snapshot;
   for (const auto& [name, inode] : entries_) snapshot[name] = inode->cached;
+  if (attachment_) snapshot.attachment = attachment_->copy_attachment();
   return snapshot;
 }
 
 void MemoryDisk::restore_snapshot(const Snapshot& snapshot, RestoreMode mode) {
   if (mode != RestoreMode::kInPlace) entries_.clear();
+  attachment_ = snapshot.attachment ? snapshot.attachment->copy_attachment() : nullptr;
   for (const auto& [name, image] : snapshot) {
     std::shared_ptr<Inode>& inode = entries_[name];
     if (!inode) inode = create_inode();

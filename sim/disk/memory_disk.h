@@ -21,7 +21,15 @@ class MemoryDisk final : public LogFileSystem {
     FileIdentity identity;
     SystemTime change_time;
   };
-  using Snapshot = std::map<std::string, FileImage>;
+  // Data beside the log's files, which snapshots include. No other fault affects it.
+  struct Attachment {
+    virtual ~Attachment() = default;
+    virtual std::shared_ptr<Attachment> copy_attachment() const = 0;
+  };
+  struct Snapshot : std::map<std::string, FileImage> {
+    using map::map;
+    std::shared_ptr<const Attachment> attachment;
+  };
 
   enum class RestoreMode : std::uint8_t {
     kCopy,        // Replaces the directory with new files. The log always detects it.
@@ -37,7 +45,8 @@ class MemoryDisk final : public LogFileSystem {
   };
 
   // `seed` determines the incarnations and every fault, so each disk needs its own. `clock` is virtual time.
-  explicit MemoryDisk(std::uint64_t seed, std::function<TimePoint()> clock = [] { return TimePoint{}; });
+  explicit MemoryDisk(
+      std::uint64_t seed, std::function<TimePoint()> clock = [] { return TimePoint{}; });
   MemoryDisk(const MemoryDisk&) = delete;
   MemoryDisk& operator=(const MemoryDisk&) = delete;
 
@@ -87,6 +96,7 @@ class MemoryDisk final : public LogFileSystem {
 
   // What a reader would see now. A log may be open.
   Snapshot take_snapshot() const;
+  std::shared_ptr<Attachment>& get_attachment() { return attachment_; }
 
   std::unique_ptr<LogFile> lock_directory() override;
   bool is_locked() const override { return !lock_.expired(); }
@@ -121,6 +131,7 @@ class MemoryDisk final : public LogFileSystem {
   WorkerScheduler scheduler_{clock_};
   Entries entries_;
   Entries durable_entries_;
+  std::shared_ptr<Attachment> attachment_;
   std::weak_ptr<Inode> lock_;
   std::size_t block_size_ = 512;
   Duration clock_offset_{};

@@ -1,1 +1,1 @@
-hst_add_module(hst_simulator hst_endpoint hst_replication hst_sim_disk)
+hst_add_module(hst_simulator hst_controller hst_endpoint hst_replication hst_sim_disk)

@@ -5,6 +5,7 @@
 #include <deque>
 
 #include "sim/simulator/connection_history.h"
+#include "sim/simulator/embedded_control_plane.h"
 #include "sim/simulator/network.h"
 #include "sim/simulator/scheduler.h"
 
@@ -26,8 +27,24 @@ struct Observers {
 struct Environment {
   Environment(std::uint64_t seed, bool is_tracing) : scheduler(seed, is_tracing) {}
 
+  void schedule_control_plane() {
+    const TimePoint time = std::max(control_plane.get_next_deadline(), scheduler.get_time());
+    if (time >= control_plane_time) return;
+    control_plane_time = time;
+    scheduler.schedule_at(time, [this] {
+      if (control_plane_time != scheduler.get_time()) return;
+      control_plane.run_due_work();
+      control_plane_time = kNever;
+      schedule_control_plane();
+    });
+  }
+
   Scheduler scheduler;
   Network network{scheduler};
+  // For the servers with replicated logs.
+  EmbeddedControlPlane control_plane{[this] { return scheduler.get_time(); },
+                                     [this] { schedule_control_plane(); }};
+  TimePoint control_plane_time = kNever;  // Of its scheduled step.
   std::vector<Host*> servers;
   std::deque<ConnectionHistory> histories;
   absl::flat_hash_map<ConnectionId, ConnectionHistory*> histories_by_id;

@@ -25,7 +25,8 @@ FaultInjector::FaultInjector(Simulation& simulation, bool is_replicated)
     if (random_.draw_bool(0.35)) kinds_.push_back(kind);
   }
   if (!is_replicated) return;
-  for (const Kind kind : {kDestruction, kCloning, kSlowDisk, kClusterPowerLoss, kQuorumLoss}) {
+  for (const Kind kind :
+       {kDestruction, kCloning, kSlowDisk, kClusterPowerLoss, kQuorumLoss, kControllerCrash}) {
     if (random_.draw_bool(0.25)) kinds_.push_back(kind);
   }
   simulation.get_observers().on_crash = [this](HostIndex host) {
@@ -90,6 +91,8 @@ void FaultInjector::inject_fault(ConnectionHistory* history) {
       return cut_cluster_power();
     case Kind::kQuorumLoss:
       return destroy_quorum(host);
+    case Kind::kControllerCrash:
+      return crash_controller();
   }
 }
 
@@ -236,6 +239,26 @@ void FaultInjector::damage_disk(Host& host) {
     server->get_storage()->take_snapshot();
     simulation_.get_scheduler().schedule_after(snapshot_age, [=] { server->crash_process(downtime, fault); });
   }
+  if (!is_replicated_ || random_.draw_bool(0.5)) return;
+  // The controller and its store are on that machine.
+  EmbeddedControlPlane& control_plane = simulation_.get_control_plane();
+  control_plane.take_snapshot();
+  simulation_.get_scheduler().schedule_after(snapshot_age, [this, &control_plane, fault] {
+    SIM_TRACE(simulation_.get_scheduler(), "controller", "FAULT killed; the store is {}", to_string(fault));
+    control_plane.damage_store(fault == kErased ? StoreDamage::kErased : StoreDamage::kStale);
+  });
+  simulation_.get_scheduler().schedule_after(snapshot_age + downtime,
+                                             [&control_plane] { control_plane.start_controller(); });
+}
+
+void FaultInjector::crash_controller() {
+  const Duration downtime = random_.draw_log_uniform(10ms, 60s);
+  SIM_TRACE(simulation_.get_scheduler(), "controller", "FAULT killed for {:.6f} s", to_seconds(downtime));
+  EmbeddedControlPlane& control_plane = simulation_.get_control_plane();
+  control_plane.kill_controller();
+  simulation_.get_scheduler().schedule_after(downtime,
+                                             [&control_plane] { control_plane.start_controller(); });
+  recovery_time_ = std::max(recovery_time_, simulation_.get_time() + downtime);
 }
 
 void FaultInjector::fail_disk(Host& host) {
@@ -332,6 +355,7 @@ void FaultInjector::force_recovery() {
 
 void FaultInjector::cut_cluster_power() {
   const Duration max_downtime = draw_outage();
+  simulation_.get_control_plane().kill_controller();
   for (Host* server : simulation_.get_servers()) {
     server->crash_process(random_.draw_duration(max_downtime), DiskFault::kPowerLoss);
   }

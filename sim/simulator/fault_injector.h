@@ -58,6 +58,7 @@ class FaultInjector {
     kSlowDisk,
     kClusterPowerLoss,
     kQuorumLoss,
+    kControllerCrash,
   };
 
   Host& draw_party(const ConnectionHistory* history);
@@ -71,6 +72,8 @@ class FaultInjector {
   // Returns false if `host` has no disk, or if losing it would exceed what P6 tolerates.
   bool reserve_disk_loss(const Host& host);
   void damage_disk(Host& host);
+  // It justifies no failure.
+  void crash_controller();
   void fail_disk(Host& host);
   void stall_disk(Host& host);
   void slow_down_disk(Host& host);

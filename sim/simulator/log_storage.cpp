@@ -57,9 +57,13 @@ ReplicatedLogConfig LogStorage::make_replication_config() const {
   return config;
 }
 
-OpenLog LogStorage::open_log() {
+OpenLog LogStorage::open_log(const std::function<void()>& change_callback) {
   if (host_.get_config().store == StoreKind::kReplicated) {
-    return {.replicated = std::make_unique<ReplicatedLog>(disk_, make_replication_config())};
+    ReplicatedLogConfig config = make_replication_config();
+    // A node cannot start without a controller, and the checks allow only for the node's own downtime.
+    EmbeddedNode& node = environment_.control_plane.start_node(config, disk_, change_callback);
+    environment_.control_plane.start_controller();
+    return {.replicated = std::make_unique<ReplicatedLog>(disk_, std::move(config)), .node = &node};
   }
   OpenLog log{.local = std::make_unique<DeliveryLog>(disk_, host_.get_config().log)};
   report_contents();

@@ -17,6 +17,7 @@ std::string_view to_string(DiskFault fault);
 struct OpenLog {
   std::unique_ptr<DeliveryLog> local;
   std::unique_ptr<ReplicatedLog> replicated;
+  EmbeddedNode* node = nullptr;  // That of `replicated`.
 };
 
 // A server's disk. It reports what each recovered one-copy log contains to the connection histories.
@@ -31,7 +32,8 @@ class LogStorage {
   void stall_syncs(Duration duration);
   // Both require that the previous log has been destroyed.
   void apply_fault(DiskFault fault);
-  OpenLog open_log();
+  // `change_callback` runs when the controller has input for the log.
+  OpenLog open_log(const std::function<void()>& change_callback);
 
  private:
   Duration draw_sync_delay();

@@ -25,7 +25,10 @@ Process::Process(Environment& environment, Host& host, LogStorage* storage)
 
 void Process::start_program(EndpointConfig config) {
   if (storage_) {
-    log_ = storage_->open_log();
+    log_ = storage_->open_log([this] {
+      has_woken_ = true;
+      schedule_task({}, [] {});
+    });
     monitored_store_ = log_.replicated ? monitor_store(*log_.replicated, store_observations_)
                                        : monitor_store(*log_.local, store_observations_);
     config.delivery_store = monitored_store_.get();
@@ -83,6 +86,7 @@ void Process::receive_datagram(Datagram datagram) {
 }
 
 void Process::append_to_socket(Datagram datagram) {
+  if (is_waiting_for_controller()) return;
   if (socket_buffer_.size() >= host_.get_config().socket_capacity) {
     ++socket_drop_count_;
     return;
@@ -137,6 +141,10 @@ bool Process::wait_for_core() {
 
 void Process::run_step_if_due() {
   if (step_time_ != environment_.scheduler.get_time()) return;
+  if (is_waiting_for_controller()) {
+    step_time_ = kNever;
+    return;
+  }
   if (resume_time_ > step_time_) return pause_until(resume_time_);
   if (wait_for_core()) return;
   CorePool* pool = host_.get_config().core_pool;

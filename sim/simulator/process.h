@@ -40,6 +40,8 @@ class Process : public std::enable_shared_from_this<Process> {
  private:
   // Runs `method` at `time` unless the process has been destroyed.
   void schedule_call(TimePoint time, void (Process::*method)());
+  // A node binds its port only after its fresh read.
+  bool is_waiting_for_controller() const { return log_.node != nullptr && !log_.node->is_fresh(); }
   void append_to_socket(Datagram datagram);
   void schedule_step(TimePoint time);
   void schedule_disk_work();

@@ -12,6 +12,7 @@ class Simulation {
 
   Scheduler& get_scheduler() { return environment_.scheduler; }
   Network& get_network() { return environment_.network; }
+  EmbeddedControlPlane& get_control_plane() { return environment_.control_plane; }
   Observers& get_observers() { return environment_.observers; }
   TimePoint get_time() const { return environment_.scheduler.get_time(); }
   Host& get_host(HostIndex index) { return hosts_[index]; }

@@ -83,6 +83,7 @@ class LifecycleRun {
     simulation_.run_for(random_.draw_duration(500ms));
     if (random_.draw_bool(0.6)) {
       for (Host* server : draw_machine()) server->get_storage()->take_snapshot();
+      simulation_.get_control_plane().take_snapshot();
     }
     simulation_.run_for(random_.draw_duration(500ms));
     (this->*event)();
@@ -104,6 +105,13 @@ class LifecycleRun {
   void restart_servers(const Machine& servers, DiskFault fault) {
     const Duration downtime = random_.draw_log_uniform(1ms, 4s);
     for (Host* server : servers) server->crash_process(downtime, fault);
+    // The controller may be on the same machine. It starts with the first node.
+    if (random_.draw_bool(0.5)) {
+      const bool is_stale = fault == DiskFault::kStaleCopy || fault == DiskFault::kStaleImage;
+      simulation_.get_control_plane().damage_store(fault == DiskFault::kErased ? StoreDamage::kErased
+                                                   : is_stale                  ? StoreDamage::kStale
+                                                                               : StoreDamage::kNone);
+    }
     simulation_.run_for(downtime + 1ms);
   }
 

@@ -103,6 +103,7 @@ void Venue::set_directory(DirectoryState directory) {
   // A needless call would make each node check its placements, and hide one that it had forgotten.
   if (directory == directory_) return;
   directory_ = std::move(directory);
+  if (history_.is_replicated) simulation_.get_control_plane().set_nodes(list_log_nodes(directory_));
   for (Host* node : simulation_.get_servers()) {
     if (directory_.drain_marks.contains(node->get_name())) history_.record_self_drain(node->get_index());
     const TimePoint time = simulation_.get_time() + random_.draw_log_uniform(100us, 1s);

@@ -44,7 +44,7 @@ class DirectoryWatcher {
   const controller::ControllerClient& get_client() const { return *client_; }
   // These two are only for a node.
   controller::NodeClient& get_node_client() { return *node_client_; }
-  LogRecordStore& get_log_records() { return *log_records_; }
+  std::shared_ptr<LogRecordStore> get_log_records() { return log_records_; }
 
   // As in ControllerClient. Only the records of such a read list every log that can have committed.
   void request_verified_read(std::function<void()> callback) {
@@ -91,7 +91,7 @@ class DirectoryWatcher {
   OwnedDescriptor view_lock_;
   std::unique_ptr<MetadataStore> view_store_;
   std::optional<controller::NodeClient> node_client_;
-  std::optional<controller::NodeLogRecords> log_records_;
+  std::shared_ptr<controller::NodeLogRecords> log_records_;
   std::optional<controller::ControllerClient> tool_client_;
   controller::ControllerClient* client_ = nullptr;  // The node's or the tool's.
   AddressWatcher member_addresses_{[this] { post_to_loop([this] { update_member_addresses(); }); }};

@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "controller/record_kinds.h"
+#include "support/errors.h"
 
 namespace hst::controller {
 namespace {

@@ -79,7 +79,7 @@ std::unique_ptr<CommitWorker> try_create_ring_worker(EventLoop& loop, LogFileSys
 
 std::variant<DeliveryLog, ReplicatedLog> open_log(EventLoop& loop, const NodeSettings& settings,
                                                   const std::string& name, const DirectoryState& directory,
-                                                  LogFileSystem& file_system) {
+                                                  DirectoryWatcher& watcher, LogFileSystem& file_system) {
   using Log = std::variant<DeliveryLog, ReplicatedLog>;
   const DeliveryLogConfig storage{.segment_size = settings.log_segment_size,
                                   .retention_size = settings.log_retention_size,
@@ -88,16 +88,17 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(EventLoop& loop, const NodeSet
                                       try_create_ring_worker, std::ref(loop), std::ref(file_system))};
   if (settings.replica_count == 1) return Log{std::in_place_type<DeliveryLog>, file_system, storage};
 
-  ReplicatedLogConfig config{.node_name = name,
-                             .nodes = list_log_nodes(directory),
-                             .replica_count = settings.replica_count,
-                             .seal_timeout = settings.endpoint.liveness_timeout,
-                             .repair_delay = settings.repair_delay,
-                             .storage = storage,
-                             .event_callback = [](Incarnation log, const std::string& text) {
-                               log_info("replication",
-                                        {{"log", fmt::format("{:016x}", log.get_value())}, {"detail", text}});
-                             }};
+  ReplicatedLogConfig config{
+      .node_name = name,
+      .nodes = list_log_nodes(directory),
+      .replica_count = settings.replica_count,
+      .seal_timeout = settings.endpoint.liveness_timeout,
+      .repair_delay = settings.repair_delay,
+      .storage = storage,
+      .event_callback = [](Incarnation log, const std::string& text) {
+        log_info("replication", {{"log", fmt::format("{:016x}", log.get_value())}, {"detail", text}});
+      }};
+  config.log_records = watcher.get_log_records();
   config.resume_timeout = settings.resume_timeout.value_or(2 * settings.endpoint.liveness_timeout);
   // Twice the time for which a client with the cluster's settings asks, in case it was paused.
   const Duration query_duration = std::max(settings.endpoint.final_offset_timeout, config.resume_timeout);
@@ -109,11 +110,11 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(EventLoop& loop, const NodeSet
 }  // namespace
 
 NodeLog::NodeLog(EventLoop& loop, const NodeSettings& settings, const ClusterNode& node,
-                 const Secret& status_secret, const DirectoryState& directory,
+                 const Secret& status_secret, const DirectoryState& directory, DirectoryWatcher& watcher,
                  std::unique_ptr<LogFileSystem> file_system)
     : file_system_(std::move(file_system)),
       owner_file_name_(verify_log_owner(*file_system_, node, status_secret)),
-      log_(open_log(loop, settings, node.name, directory, *file_system_)) {
+      log_(open_log(loop, settings, node.name, directory, watcher, *file_system_)) {
   if (!file_system_->find_inode(owner_file_name_) || read_file(node.log_directory / owner_file_name_).empty())
     write_file_atomically(node.log_directory / owner_file_name_, node.name);
   for (const std::string& warning : std::visit([](auto& log) { return log.get_recovery_warnings(); }, log_))

@@ -2,6 +2,7 @@
 
 #include <variant>
 
+#include "cluster/directory_watcher.h"
 #include "hst/replicated_log.h"
 #include "hst/runtime.h"
 
@@ -18,7 +19,8 @@ class NodeLog {
   // Recovers the log, which waits for the disk. Throws Error, also if a node with another `status_secret` has
   // written the directory.
   NodeLog(EventLoop& loop, const NodeSettings& settings, const ClusterNode& node, const Secret& status_secret,
-          const DirectoryState& directory, std::unique_ptr<LogFileSystem> file_system);
+          const DirectoryState& directory, DirectoryWatcher& watcher,
+          std::unique_ptr<LogFileSystem> file_system);
 
   void configure_server(ServerConfig& config);
   // Call it periodically, because the log keeps a bounded number of sync durations.

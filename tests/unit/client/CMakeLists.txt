@@ -1,2 +1,2 @@
-hst_add_test(client_test hst::hst hst_sim_disk hst_test_support)
+hst_add_test(client_test hst::hst hst_simulator hst_test_support)
 target_include_directories(client_test PRIVATE ${PROJECT_SOURCE_DIR}/src)

@@ -5,7 +5,7 @@
 
 #include "hst/client.h"
 #include "hst/replicated_log.h"
-#include "sim/disk/memory_disk.h"
+#include "sim/simulator/embedded_control_plane.h"
 #include "tests/support/assertions.h"
 
 namespace hst {
@@ -70,6 +70,7 @@ class ConnectorTest : public testing::Test {
 
   void run_for(Duration duration) {
     for (const TimePoint end_time = now + duration; now < end_time; now += 1ms) {
+      control_plane.run_due_work();
       endpoint.advance_time(now);
       client.advance_time(now);
       while (auto event = is_polling_events ? endpoint.poll_event() : std::nullopt)
@@ -133,6 +134,7 @@ class ConnectorTest : public testing::Test {
   Client client{endpoint};
   bool is_polling_events = true;
   sim::MemoryDisk disk{1};
+  sim::EmbeddedControlPlane control_plane{[this] { return now; }};
   std::unique_ptr<ReplicatedLog> log;  // If set, of the only server.
   std::vector<ScriptedServer> servers;
   LogonOptions options{.first_server_index = 0, .token = "token"};
@@ -324,8 +326,9 @@ class ResumingConnectorTest : public ConnectorTest {
  protected:
   explicit ResumingConnectorTest(EndpointConfig config = {}) : ConnectorTest(std::move(config)) {
     const SocketAddress address = parse_address("192.0.2.1:7000");
-    log = std::make_unique<ReplicatedLog>(
-        disk, ReplicatedLogConfig{.node_name = "server", .nodes = {{"server", address, address}}});
+    ReplicatedLogConfig log_config{.node_name = "server", .nodes = {{"server", address, address}}};
+    control_plane.start_node(log_config, disk);
+    log = std::make_unique<ReplicatedLog>(disk, std::move(log_config));
     add_servers(1);
     options.failover_timeout = 1s;
     run_for(1s);

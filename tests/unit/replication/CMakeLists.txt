@@ -1,1 +1,1 @@
-hst_add_test(replication_test hst_connection hst_replication hst_sim_disk SHARD_COUNT 6)
+hst_add_test(replication_test hst_connection hst_replication hst_simulator SHARD_COUNT 6)

@@ -26,7 +26,8 @@ ClusterOptions make_random_options(std::uint64_t seed, bool is_compacted) {
           .uncompacted_size = is_compacted ? 0 : DeliveryLogConfig{}.uncompacted_size};
 }
 
-// Any node may pause, crash, lose power or be cut off at any time. Only one may lose or roll back its disk.
+// Any node may pause, crash, lose power or be cut off at any time. Only one may lose or roll back its disk,
+// and the controller is on its machine.
 class RandomRun {
  public:
   RandomRun(std::uint64_t seed, bool is_compacted) : cluster_(make_random_options(seed, is_compacted)) {}
@@ -37,7 +38,10 @@ class RandomRun {
       if (is_drawn(30)) inject_fault(select_node());
       if (is_drawn(8)) heal_node(select_node());
       for (int count = 0; count < 3; ++count) run_client_action();
-      if (is_drawn(20)) old_snapshot_ = cluster_.get_disk(kUnreliableNode).take_snapshot();
+      if (is_drawn(20)) {
+        old_snapshot_ = cluster_.get_disk(kUnreliableNode).take_snapshot();
+        control_plane_.take_snapshot();
+      }
       const Duration max_delay = is_drawn(500)  ? 60s
                                  : is_drawn(40) ? 3s
                                  : is_drawn(4)  ? 50ms
@@ -82,6 +86,8 @@ class RandomRun {
     kSlowDisk,
     kFailedDisk,
     kDrain,
+    kControllerCrash,
+    kControllerCut,
     kOldDisk,
     kEmptyDisk,
     kClone,
@@ -117,9 +123,16 @@ class RandomRun {
         return cluster_.get_disk(node_index).fail_next_sync();
       case Fault::kDrain:
         return cluster_.set_drain_mark(node_index, true);
+      case Fault::kControllerCrash:
+        control_plane_.set_delay(is_drawn(2) ? Duration{} : 5ms);
+        return control_plane_.kill_controller();
+      case Fault::kControllerCut:
+        return control_plane_.set_link_cut(TestCluster::get_node_name(node_index), true);
       case Fault::kOldDisk:
+        if (is_drawn(2)) control_plane_.damage_store(sim::StoreDamage::kStale);
         return restore_disk(old_snapshot_);
       case Fault::kEmptyDisk:
+        if (is_drawn(2)) control_plane_.damage_store(sim::StoreDamage::kErased);
         return restore_disk({});
       case Fault::kClone:
       case Fault::kCount:
@@ -152,6 +165,8 @@ class RandomRun {
         original->log.reset();
       }
     }
+    if (node_index == kUnreliableNode) control_plane_.start_controller();
+    control_plane_.set_link_cut(TestCluster::get_node_name(node_index), false);
     Process& process = cluster_.get_process(node_index);
     process.is_paused = false;
     process.disk->clear_faults();
@@ -180,6 +195,7 @@ class RandomRun {
   }
 
   TestCluster cluster_;
+  sim::EmbeddedControlPlane& control_plane_ = cluster_.get_control_plane();
   Workload workload_{cluster_};
   sim::MemoryDisk::Snapshot old_snapshot_;
   Process* original_ = nullptr;  // Of the clone.

@@ -122,9 +122,11 @@ void TestCluster::start_process(std::size_t node_index, std::shared_ptr<sim::Mem
     fmt::print("{} ms, node {}, log {:x}: {}\n", (now_ - TimePoint{1h}) / 1ms, node_index, log.get_value(),
                text);
   };
+  process.node = &control_plane_.start_node(config, *process.disk);
   process.log = std::make_unique<ReplicatedLog>(*process.disk, std::move(config));
   process.incarnation = process.log->get_incarnation();
   process.log->attach_endpoint(process, Secret{static_cast<std::uint8_t>(node_index)}, now_);
+  control_plane_.run_due_work();
 }
 
 void TestCluster::restart_node(std::size_t node_index) {
@@ -188,6 +190,7 @@ void TestCluster::add_to_directory(const LogNode& node) {
 }
 
 void TestCluster::publish_directory() {
+  control_plane_.set_nodes(directory_);
   for (Process& process : processes_) {
     if (process.log) process.log->set_nodes(directory_);
   }
@@ -205,7 +208,7 @@ std::vector<std::size_t> TestCluster::list_members(std::size_t node_index) {
 bool TestCluster::is_fully_replicated() {
   return std::ranges::all_of(nodes_, [](const Node& node) {
     const Process& process = *node.process;
-    return !process.is_running() ||
+    return !process.log || process.is_paused ||
            (process.log->can_commit() && process.log->get_status().under_replicated_logs.empty());
   });
 }
@@ -294,6 +297,7 @@ void TestCluster::deliver_messages(PeerLinkId id, Link& link) {
 }
 
 void TestCluster::run_step() {
+  control_plane_.run_due_work();
   for (Process& process : processes_) {
     if (!process.is_running() ||
         std::min(process.disk->get_next_deadline(), process.log->get_next_deadline()) > now_) {
@@ -312,7 +316,7 @@ void TestCluster::run_step() {
 }
 
 TimePoint TestCluster::get_next_deadline() const {
-  TimePoint deadline = kNever;
+  TimePoint deadline = control_plane_.get_next_deadline();
   for (const Process& process : processes_) {
     if (!process.is_running()) continue;
     deadline = std::min({deadline, process.disk->get_next_deadline(), process.log->get_next_deadline()});

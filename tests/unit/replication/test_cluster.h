@@ -9,7 +9,7 @@
 #include <set>
 
 #include "hst/replicated_log.h"
-#include "sim/disk/memory_disk.h"
+#include "sim/simulator/embedded_control_plane.h"
 
 namespace hst::replication_test {
 
@@ -32,12 +32,13 @@ struct Process final : PeerNetwork {
   std::size_t get_background_backlog_size(PeerLinkId link) const override { return get_backlog_size(link); }
   Duration get_silence(PeerLinkId link, Duration request_age) const override;
 
-  bool is_running() const { return log && !is_paused; }
+  bool is_running() const { return log && !is_paused && node->is_fresh(); }
 
   TestCluster& cluster;
   std::size_t node_index;
   std::shared_ptr<sim::MemoryDisk> disk;
   std::unique_ptr<ReplicatedLog> log;  // Null once the process has ended.
+  sim::EmbeddedNode* node = nullptr;   // It ends with `log`.
   Incarnation incarnation;
   bool is_paused = false;
   std::uint64_t committed_position = 0;
@@ -71,6 +72,7 @@ class TestCluster {
   static std::size_t get_node_index(const std::string& name) { return std::stoul(name); }
   std::size_t get_node_count() const { return nodes_.size(); }
   const std::vector<LogNode>& get_directory() const { return directory_; }
+  sim::EmbeddedControlPlane& get_control_plane() { return control_plane_; }
   TimePoint get_time() const { return now_; }
   // Uniform in [0, limit).
   std::uint64_t generate_random(std::uint64_t limit) { return random_() % limit; }
@@ -155,6 +157,7 @@ class TestCluster {
   ClusterOptions options_;
   std::mt19937_64 random_;
   TimePoint now_{1h};
+  sim::EmbeddedControlPlane control_plane_{[this] { return now_; }};
   std::vector<LogNode> directory_;
   std::vector<Node> nodes_;
   std::list<Process> processes_;

@@ -1,4 +1,4 @@
-hst_add_test(scaling_test hst_connection hst_replication hst_sim_disk SHARD_COUNT 4)
+hst_add_test(scaling_test hst_connection hst_replication hst_simulator SHARD_COUNT 4)
 target_sources(scaling_test PRIVATE ../replication/test_cluster.cpp ../replication/workload.cpp)
 set_target_properties(scaling_test PROPERTIES UNITY_BUILD OFF)
 

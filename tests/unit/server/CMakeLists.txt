@@ -1,1 +1,1 @@
-hst_add_test(server_test hst_feed hst_sim_disk hst_test_support hst_venue SHARD_COUNT 2)
+hst_add_test(server_test hst_feed hst_simulator hst_test_support hst_venue SHARD_COUNT 2)

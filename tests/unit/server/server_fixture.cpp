@@ -74,8 +74,10 @@ void ServerFixture::start_node(TestNode& node) {
     node.log.reset();
     if (!node.disk)
       node.disk = std::make_unique<sim::MemoryDisk>(node.member.peer_address.port, config.clock);
-    node.log = std::make_unique<ReplicatedLog>(
-        *node.disk, ReplicatedLogConfig{node.member.name, list_log_nodes(directory_)});
+    ReplicatedLogConfig log_config{node.member.name, list_log_nodes(directory_)};
+    control_plane_.set_nodes(log_config.nodes);
+    node.embedded_node = &control_plane_.start_node(log_config, *node.disk);
+    node.log = std::make_unique<ReplicatedLog>(*node.disk, std::move(log_config));
     config.replicated_log = node.log.get();
   }
   node.server = std::make_unique<Server>(std::move(config), *node.application);
@@ -88,6 +90,7 @@ void ServerFixture::stop_transmission(TestNode& node) {
 }
 
 void ServerFixture::publish_directory() {
+  if (is_replicated_) control_plane_.set_nodes(list_log_nodes(directory_));
   for (const TestNode& node : nodes_) {
     if (node.server) node.server->set_directory(directory_);
   }
@@ -186,9 +189,9 @@ TestTerminal& ServerFixture::connect_terminal(const TestNode& node, const Endpoi
 }
 
 void ServerFixture::run_step(TimePoint limit) {
-  TimePoint deadline = sent_datagrams_.empty() ? limit : now_;
+  TimePoint deadline = std::min(sent_datagrams_.empty() ? limit : now_, control_plane_.get_next_deadline());
   for (const TestNode& node : nodes_) {
-    if (!node.server || node.is_paused) continue;
+    if (!node.is_running()) continue;
     if (node.disk) deadline = std::min(deadline, node.disk->get_next_deadline());
     deadline = std::min(
         {deadline, node.server->get_next_deadline(), node.server->get_endpoint().get_next_deadline()});
@@ -197,9 +200,10 @@ void ServerFixture::run_step(TimePoint limit) {
     deadline = std::min(deadline, terminal.endpoint->get_next_deadline());
   now_ = std::max(deadline, now_ + kOneWayDelay);
 
+  control_plane_.run_due_work();
   arriving_datagrams_ = std::exchange(sent_datagrams_, {});
   for (const TestNode& node : nodes_) {
-    if (!node.server || node.is_paused) continue;
+    if (!node.is_running()) continue;
     if (node.disk) node.disk->run_due_workers();
     Endpoint& endpoint = node.server->get_endpoint();
     drive_endpoint(endpoint, node.member.peer_address, node.is_cut_off, [&] {

@@ -6,7 +6,7 @@
 
 #include "hst/control.h"
 #include "hst/logon.h"
-#include "sim/disk/memory_disk.h"
+#include "sim/simulator/embedded_control_plane.h"
 #include "tests/unit/server/line_application.h"
 
 namespace hst::server {
@@ -17,6 +17,7 @@ using testing::HasSubstr;
 
 struct TestNode {
   Session& get_session(std::string_view account) const { return *server->find_sessions(account).at(0); }
+  bool is_running() const { return server && !is_paused && (!log || embedded_node->is_fresh()); }
 
   ClusterNode member;
   ApplicationProbe probe;
@@ -25,6 +26,7 @@ struct TestNode {
   std::optional<SocketAddress> only_reachable_address;  // This node's datagrams to any other are lost.
   std::unique_ptr<sim::MemoryDisk> disk;
   std::unique_ptr<ReplicatedLog> log;
+  sim::EmbeddedNode* embedded_node = nullptr;  // It ends with `log`.
   std::unique_ptr<Application> application;
   std::unique_ptr<Server> server;
 };
@@ -93,6 +95,7 @@ class ServerFixture : public testing::Test, private Authenticator {
   ConnectOptions connect_options_;
   std::function<std::unique_ptr<Application>(ApplicationProbe&)> make_application_;
   std::function<void(const AuthenticationRequest&, Authenticator::Callback)> authenticate_;
+  sim::EmbeddedControlPlane control_plane_{[this] { return now_; }};  // For replicated logs.
   std::list<TestNode> nodes_;
   std::list<TestTerminal> terminals_;
 
