@@ -3,6 +3,7 @@
 #pragma once
 
 #include <compare>
+#include <optional>
 #include <string>
 #include <vector>
 
@@ -38,6 +39,9 @@ struct LogRank {
 
 struct LogRecord {
   Incarnation log;
+  // The controller numbers the logs from 1 as it first records them. A rollback of its store can repeat a
+  // number, so a merge takes the lower one. Zero in a request.
+  std::uint64_t serial = 0;
 
   // The request with the highest rank decides these. Later generations may have the same members.
   LogRank rank;
@@ -50,9 +54,9 @@ struct LogRecord {
   // These only advance, whatever the rank.
   std::vector<std::string> listed_names;  // Every node that was a member or was proposed, in ascending order.
   LogState state = LogState::kOpen;
-  std::uint64_t end_index = 0;     // Follows the seal. Zero while the log is open.
-  std::uint64_t end_position = 0;  // Of the seal. Zero if that is unknown.
-  bool may_lack_entries = false;   // A fault beyond P6 may have removed committed entries.
+  std::uint64_t end_index = 0;                // Follows the seal. Zero while the log is open.
+  std::optional<std::uint64_t> end_position;  // Of the seal, if that is known.
+  bool may_lack_entries = false;              // A fault beyond P6 may have removed committed entries.
 
   const std::string& get_owner_name() const { return members.front().name; }
   const LogRecordMember* find_member(std::string_view name) const;

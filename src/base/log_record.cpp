@@ -19,6 +19,7 @@ bool LogRecord::merge_record(const LogRecord& other) {
   }
   std::ranges::sort(names);
   names.erase(std::ranges::unique(names).begin(), names.end());
+  merged.serial = serial == 0 || other.serial == 0 ? serial + other.serial : std::min(serial, other.serial);
   merged.state = std::max(state, other.state);
   merged.end_index = std::max(end_index, other.end_index);
   merged.end_position = std::max(end_position, other.end_position);

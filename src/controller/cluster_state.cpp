@@ -159,7 +159,7 @@ ClusterState::Result ClusterState::plan_changes(const RecordLog& request) const 
   }
   const std::string key = make_log_key(request.record.log);
   const std::string_view value = view_.get_value(key);
-  LogRecord record = value.empty() ? LogRecord{} : decode_log(value);
+  LogRecord record = value.empty() ? LogRecord{.serial = last_log_serial_ + 1} : decode_log(value);
   if (!record.merge_record(request.record)) return RecordMap{};
   return RecordMap{{key, {encode_log(record)}}};
 }
@@ -215,6 +215,8 @@ void ClusterState::store_record(const std::string& key, const Record& record) {
   } else if (key.starts_with(kNodePrefix) && !record.value.empty()) {
     const std::string name = key.substr(kNodePrefix.size());
     nodes_[name] = decode_node(name, record.value);
+  } else if (key.starts_with(kLogPrefix) && !record.value.empty()) {
+    last_log_serial_ = std::max(last_log_serial_, decode_log_serial(record.value));
   }
   index_record(stored_key, stored.commit_number, record);
   stored = record;

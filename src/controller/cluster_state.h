@@ -79,6 +79,7 @@ class ClusterState {
   ReaderMap reader_orders_;
   std::unordered_map<std::string_view, std::vector<ReaderMap::iterator>> readers_;  // By private key.
   NodeMap nodes_;
+  std::uint64_t last_log_serial_ = 0;
   std::size_t override_count_ = 0;
   std::size_t revocation_count_ = 0;
 };

@@ -38,7 +38,7 @@ Bytes read_bytes(FieldReader& reader) {
 
 LogRecord read_state_and_id(FieldReader& reader) {
   const auto state = reader.read_choice<LogState>(kLogStateNames);
-  return {.log = Incarnation{reader.read_number()}, .state = state};
+  return {.log = Incarnation{reader.read_number()}, .serial = reader.read_number(), .state = state};
 }
 
 }  // namespace
@@ -47,9 +47,10 @@ std::string make_log_key(Incarnation log) { return fmt::format("{}{:016x}", kLog
 
 std::string encode_log(const LogRecord& record) {
   std::string text = fmt::format(
-      "{} {} {}{} {} {} {} {} {} {:d} {} {} {}{} ", kLogStateNames.at(static_cast<std::size_t>(record.state)),
-      record.log.get_value(), encode_names(record.listed_names), record.rank.generation, record.rank.term,
-      record.rank.sequence, record.group_version, record.end_index, record.end_position,
+      "{} {} {} {}{} {} {} {} {} {} {:d} {} {} {}{} ",
+      kLogStateNames.at(static_cast<std::size_t>(record.state)), record.log.get_value(), record.serial,
+      encode_names(record.listed_names), record.rank.generation, record.rank.term, record.rank.sequence,
+      record.group_version, record.end_index, record.end_position ? *record.end_position + 1 : 0,
       record.may_lack_entries, encode_bytes(record.log_secret), encode_bytes(record.commit_history),
       encode_names(record.proposed_names), record.members.size());
   for (const LogRecordMember& member : record.members) {
@@ -66,7 +67,7 @@ LogRecord decode_log(std::string_view value) {
   record.rank = {reader.read_number(), reader.read_number(), reader.read_number()};
   record.group_version = reader.read_number();
   record.end_index = reader.read_number();
-  record.end_position = reader.read_number();
+  if (const std::uint64_t number = reader.read_number(); number > 0) record.end_position = number - 1;
   record.may_lack_entries = reader.read_number() != 0;
   const Bytes secret = read_bytes(reader);
   if (secret.size() != record.log_secret.size()) reader.throw_malformed_record();
@@ -91,6 +92,11 @@ LogState decode_log_state(std::string_view value) {
 Incarnation decode_log_id(std::string_view value) {
   FieldReader reader{value};
   return read_state_and_id(reader).log;
+}
+
+std::uint64_t decode_log_serial(std::string_view value) {
+  FieldReader reader{value};
+  return read_state_and_id(reader).serial;
 }
 
 std::vector<std::string> list_log_readers(std::string_view, std::string_view value) {

@@ -8,9 +8,10 @@ namespace hst::controller {
 std::string make_log_key(Incarnation log);
 std::string encode_log(const LogRecord& record);
 LogRecord decode_log(std::string_view value);
-// These two read only the start of the value.
+// These three read only the start of the value.
 LogState decode_log_state(std::string_view value);
 Incarnation decode_log_id(std::string_view value);
+std::uint64_t decode_log_serial(std::string_view value);
 
 // As in RecordKind.
 std::vector<std::string> list_log_readers(std::string_view key, std::string_view value);
