@@ -45,8 +45,7 @@ class MemoryDisk final : public LogFileSystem {
   };
 
   // `seed` determines the incarnations and every fault, so each disk needs its own. `clock` is virtual time.
-  explicit MemoryDisk(
-      std::uint64_t seed, std::function<TimePoint()> clock = [] { return TimePoint{}; });
+  explicit MemoryDisk(std::uint64_t seed, std::function<TimePoint()> clock = [] { return TimePoint{}; });
   MemoryDisk(const MemoryDisk&) = delete;
   MemoryDisk& operator=(const MemoryDisk&) = delete;
 

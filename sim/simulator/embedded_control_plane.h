@@ -29,8 +29,7 @@ class EmbeddedNode {
 class EmbeddedControlPlane {
  public:
   // `wake_callback` runs when get_next_deadline() may have become earlier.
-  EmbeddedControlPlane(
-      std::function<TimePoint()> clock, std::function<void()> wake_callback = [] {});
+  EmbeddedControlPlane(std::function<TimePoint()> clock, std::function<void()> wake_callback = [] {});
   ~EmbeddedControlPlane();
   EmbeddedControlPlane(const EmbeddedControlPlane&) = delete;
   EmbeddedControlPlane& operator=(const EmbeddedControlPlane&) = delete;

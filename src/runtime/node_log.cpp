@@ -88,16 +88,16 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(EventLoop& loop, const NodeSet
                                       try_create_ring_worker, std::ref(loop), std::ref(file_system))};
   if (settings.replica_count == 1) return Log{std::in_place_type<DeliveryLog>, file_system, storage};
 
-  ReplicatedLogConfig config{
-      .node_name = name,
-      .nodes = list_log_nodes(directory),
-      .replica_count = settings.replica_count,
-      .seal_timeout = settings.endpoint.liveness_timeout,
-      .repair_delay = settings.repair_delay,
-      .storage = storage,
-      .event_callback = [](Incarnation log, const std::string& text) {
-        log_info("replication", {{"log", fmt::format("{:016x}", log.get_value())}, {"detail", text}});
-      }};
+  ReplicatedLogConfig config{.node_name = name,
+                             .nodes = list_log_nodes(directory),
+                             .replica_count = settings.replica_count,
+                             .seal_timeout = settings.endpoint.liveness_timeout,
+                             .repair_delay = settings.repair_delay,
+                             .storage = storage,
+                             .event_callback = [](Incarnation log, const std::string& text) {
+                               log_info("replication",
+                                        {{"log", fmt::format("{:016x}", log.get_value())}, {"detail", text}});
+                             }};
   config.log_records = watcher.get_log_records();
   config.resume_timeout = settings.resume_timeout.value_or(2 * settings.endpoint.liveness_timeout);
   // Twice the time for which a client with the cluster's settings asks, in case it was paused.

@@ -123,8 +123,7 @@ bool NodeProcess::start_server(const ApplicationFactory& factory,
 }
 
 bool NodeProcess::run_until_stopped() try {
-  loop_.add_timer(
-      read_clock() + kMinHeapTrimInterval, [this] { trim_heap(); }, "trim_heap");
+  loop_.add_timer(read_clock() + kMinHeapTrimInterval, [this] { trim_heap(); }, "trim_heap");
   check_certificate();
   if (log_) check_disk_space();
   while (!server_->get_shutdown_result()) loop_.run_once(server_->get_next_deadline());
@@ -196,14 +195,12 @@ ServerConfig NodeProcess::make_server_config(DirectoryState directory) {
 }
 
 void NodeProcess::bind_sockets() {
-  const SocketConfig config{.bind_address = self_.listen_address,
-                            .buffer_size = cluster_.settings.socket_buffer_size,
-                            .warning_callback =
-                                [](std::string_view warning) {
-                                  log_warning("socket", {{"detail", warning}});
-                                },
-                            .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen),
-                            .has_link_socket = log_.has_value()};
+  const SocketConfig config{
+      .bind_address = self_.listen_address,
+      .buffer_size = cluster_.settings.socket_buffer_size,
+      .warning_callback = [](std::string_view warning) { log_warning("socket", {{"detail", warning}}); },
+      .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen),
+      .has_link_socket = log_.has_value()};
   loop_.set_busy_poll_duration(cluster_.settings.busy_poll_duration);
   driver_.emplace(loop_, server_->get_endpoint(), config,
                   [this](Event& event) { server_->handle_event(event); });
