@@ -16,7 +16,7 @@ local function add_field(field)
 end
 
 local function create_field(filter_name, label, encoding)
-  if encoding == "" or encoding == "members" then return ProtoField.uint64(filter_name, label) end
+  if encoding == "" or schema.lists[encoding] then return ProtoField.uint64(filter_name, label) end
   if encoding == "id" then return ProtoField.uint64(filter_name, label, base.HEX) end
   if encoding == "boolean" then return ProtoField.bool(filter_name, label) end
   if encoding == "ip" then return ProtoField.ipv6(filter_name, label) end
@@ -47,7 +47,8 @@ end
 
 local FRAMES = compile_layouts("hst.", schema.frames)
 local CLEARTEXT_PACKETS = compile_layouts("hst.", schema.cleartext_packets)
-local GROUP_MEMBER = compile_layout("hst.", schema.group_member)
+local LISTS = {}
+for encoding, definition in pairs(schema.lists) do LISTS[encoding] = compile_layout("hst.", definition) end
 local PEER_HEADER = compile_layout("hst.peer.", schema.peer_header)
 local PEER_MESSAGES = compile_layouts("hst.peer.", schema.peer_messages)
 
@@ -101,10 +102,10 @@ local function read_member(reader, member)
     local size = read_byte(reader) * FIXED_SIZES.secret
     node.offset = reader.offset
     read_bytes(reader, size)
-  elseif encoding == "members" then
+  elseif LISTS[encoding] then
     node.value = read_varint(reader)
     for index = 1, node.value:tonumber() do
-      node[index] = read_message(reader, GROUP_MEMBER, reader.offset)
+      node[index] = read_message(reader, LISTS[encoding], reader.offset)
     end
   elseif encoding == "store_message" then
     node.value = read_bytes(reader, read_varint(reader):tonumber()):byte() or 0

@@ -47,8 +47,13 @@ return {
     "LOSS_RATE loss_rate",
     "TRAIN_LOSS first_lost_count last_lost_count",
     "CONGESTED",
+    "RESUME_KEYS group_version keys:resume_keys",
   },
-  group_member = "MEMBER name:text ip:ip port",
+  -- Encodings that are a count, and then that many of these elements.
+  lists = {
+    members = "MEMBER name:text ip:ip port",
+    resume_keys = "KEY member_index issuer_id:token secret:secret",
+  },
   -- Precedes the type byte of each peer message.
   peer_header = "ATTEMPT connection_id:id epoch",
   peer_messages = {
@@ -67,6 +72,7 @@ return {
     "STORE message:store_message",
     "STATE_COMMITTED",
     "BACKGROUND last:boolean data:bytes",
+    "RESUME_SECRET issuer_id:token secret:secret",
   },
   cleartext_packets = {
     [0x80] = "HANDSHAKE client_route token:token from_client:boolean peer_link:boolean server_route"

@@ -11,6 +11,7 @@
 #include "hst/endpoint_statistics.h"
 #include "hst/error.h"
 #include "hst/events.h"
+#include "hst/link_keys.h"
 #include "hst/types.h"
 
 namespace hst {
@@ -232,8 +233,14 @@ class Endpoint {
 
   // --- Endpoint ---
 
-  // Replaces the credentials for later handshakes. The status secret stays.
+  // Replaces the credentials for later handshakes. The status secret stays, and the link keys are discarded.
   void set_credentials(std::shared_ptr<const Credentials> credentials);
+  // Trusts the server `issuer` to name the other side of peer links, until it expires or peer_key_filter
+  // rejects it. Send the result only to it. The earlier issuer's keys are discarded.
+  IssuerSecret set_link_key_issuer(const PeerIdentity& issuer);
+  // Takes results of LinkKeyParty from that issuer. Links to servers without a usable key use certificates.
+  // Returns kInvalidArgument if they are malformed.
+  Status add_link_keys(ByteView subject, std::span<const Bytes> keys);
   // Applies peer_filter and peer_key_filter to the open peer links, and aborts those that they reject.
   void apply_peer_filter();
   // Aborts the peer links whose PeerIdentity::expiry is not after `wall_time`. Call it periodically.

@@ -34,6 +34,8 @@ struct EndpointStatistics {
   std::uint64_t frames_forwarded = 0;
   std::uint64_t handshakes_completed = 0;
   std::uint64_t handshakes_failed = 0;
+  std::uint64_t pre_shared_keys_accepted =
+      0;  // Completed handshakes of resumes and links that needed no certificate.
   std::uint64_t retries_sent = 0;
   std::uint64_t status_queries_answered = 0;
   std::array<std::uint64_t, kDropReasonCount> drops{};  // Indexed by DropReason.

@@ -30,6 +30,7 @@ bool is_incidental(const core::Frame& frame) {
          std::holds_alternative<core::LossRateFrame>(frame) ||
          std::holds_alternative<core::TrainLossFrame>(frame) ||
          std::holds_alternative<core::CongestedFrame>(frame) ||
+         std::holds_alternative<core::ResumeKeysFrame>(frame) ||
          std::holds_alternative<core::StorePositionFrame>(frame);
 }
 

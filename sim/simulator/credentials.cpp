@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <optional>
 
+#include "base/check.h"
 #include "crypto/handshake.h"
 #include "sim/simulator/payload.h"
 
@@ -13,10 +14,12 @@ namespace {
 struct FlightHeader {
   std::uint64_t nonce;
   std::uint64_t transcript_hash;  // Of the earlier flights.
+  std::uint64_t key_hash;         // Of the pre-shared key that the sender offers or has accepted, or zero.
   std::uint16_t flight_size;
   std::uint16_t parameters_size;
+  std::uint16_t label_size;  // Of the key. The parameters end with the label.
   PeerRole role;
-  std::array<char, 19> name;
+  std::array<char, 25> name;
 };
 static_assert(std::has_unique_object_representations_v<FlightHeader>);
 
@@ -25,6 +28,8 @@ constexpr std::uint16_t kFinishedSize = 90;
 // A certificate flight takes one, two or three datagrams.
 constexpr std::uint16_t kMinCertificateSize = 800;
 constexpr std::uint16_t kMaxCertificateSize = 2600;
+// Of a handshake's CPU time, as measured in journal/pre-shared-keys.md.
+constexpr double kPreSharedKeyCostShare = 0.3;
 
 std::uint64_t hash_bytes(ByteView bytes) {
   std::uint64_t hash = 0;
@@ -54,12 +59,16 @@ Secret expand_secret(std::uint64_t seed) {
 class SimulatedHandshake final : public Handshake {
  public:
   // `server_name` is empty on the server side.
-  SimulatedHandshake(PeerIdentity identity, std::optional<std::string> server_name, std::uint64_t nonce)
-      : identity_(std::move(identity)), server_name_(std::move(server_name)), nonce_(nonce) {}
+  SimulatedHandshake(PeerIdentity identity, std::optional<std::string> server_name, std::uint64_t nonce,
+                     HandshakeCostCallback cost_callback)
+      : identity_(std::move(identity)),
+        server_name_(std::move(server_name)),
+        nonce_(nonce),
+        cost_callback_(std::move(cost_callback)) {}
 
   Progress advance(ByteView input, Bytes& output) override {
     const bool is_first_flight = transcript_hash_ == 0;
-    if (server_name_ && is_first_flight) send_flight(kClientHelloSize, get_parameters(), output);
+    if (server_name_ && is_first_flight) send_client_hello(output);
     received_.insert(received_.end(), input.begin(), input.end());
     if (received_.size() < sizeof(FlightHeader)) return Incomplete{};
     FlightHeader header;
@@ -67,14 +76,24 @@ class SimulatedHandshake final : public Handshake {
     if (received_.size() < header.flight_size) return Incomplete{};
     const ByteView body = ByteView(received_).subspan(sizeof header);
     const ByteView parameters = body.first(std::min<std::size_t>(header.parameters_size, body.size()));
-    peer_parameters_.insert(peer_parameters_.end(), parameters.begin(), parameters.end());
     if (header.transcript_hash != transcript_hash_ || received_ != encode_flight(header, parameters)) {
       return Failed{"the handshake transcripts differ"};
     }
     received_.clear();
     transcript_hash_ = hash_header(header);
+    const ByteView label = parameters.last(header.label_size);
+    peer_parameters_.insert(peer_parameters_.end(), parameters.begin(), parameters.end() - header.label_size);
+    if (!server_name_ && is_first_flight) {
+      select_key(label, /*is_possible=*/header.key_hash != 0);
+    } else if (key_ && header.key_hash == 0) {
+      key_.reset();
+      cost_callback_(1 - kPreSharedKeyCostShare);
+    }
+    if (key_ && header.key_hash != get_key_hash()) return Failed{"the pre-shared keys differ"};
 
-    PeerIdentity peer{header.role, header.name.data()};
+    PeerIdentity peer = key_ ? key_->peer : PeerIdentity{header.role, header.name.data()};
+    HST_CHECK(peer.role == PeerRole::kAnonymous || peer.name == header.name.data(),
+              "{} has the pre-shared key of {}", header.name.data(), peer.name);
     if (server_name_) {
       if (peer.role != PeerRole::kServer || (!server_name_->empty() && peer.name != *server_name_)) {
         return Failed{"the peer '" + peer.name + "' is not the expected server"};
@@ -84,22 +103,39 @@ class SimulatedHandshake final : public Handshake {
       send_flight(get_authentication_size(), peer_parameters_.empty() ? Bytes{} : get_parameters(), output);
       return Incomplete{};
     }
-    return Complete{expand_secret(transcript_hash_), std::move(peer), std::move(peer_parameters_)};
+    return Complete{expand_secret(transcript_hash_), std::move(peer), std::move(peer_parameters_),
+                    key_.has_value()};
   }
 
  private:
+  void select_key(ByteView label, bool is_possible) {
+    if (is_possible && key_source_) key_ = key_source_(label);
+    cost_callback_(key_ ? kPreSharedKeyCostShare : 1);
+  }
+  std::uint64_t get_key_hash() const { return key_ ? hash_bytes(key_->secret) : 0; }
+
+  void send_client_hello(Bytes& output) {
+    select_key({}, /*is_possible=*/true);
+    Bytes parameters = get_parameters();
+    if (key_) parameters.insert(parameters.end(), key_->label.begin(), key_->label.end());
+    send_flight(kClientHelloSize, parameters, output, key_ ? key_->label.size() : 0);
+  }
+
   std::uint16_t get_authentication_size() const {
-    if (identity_.role == PeerRole::kAnonymous) return kFinishedSize;
+    if (key_ || identity_.role == PeerRole::kAnonymous) return kFinishedSize;
     return Random(nonce_).draw_log_uniform(kMinCertificateSize, kMaxCertificateSize);
   }
 
   Bytes get_parameters() const { return parameter_source_ ? parameter_source_(peer_parameters_) : Bytes{}; }
 
-  void send_flight(std::uint16_t base_size, ByteView parameters, Bytes& output) {
+  void send_flight(std::uint16_t base_size, ByteView parameters, Bytes& output,
+                   std::uint16_t label_size = 0) {
     FlightHeader header{nonce_,
                         transcript_hash_,
+                        get_key_hash(),
                         static_cast<std::uint16_t>(base_size + parameters.size()),
                         static_cast<std::uint16_t>(parameters.size()),
+                        label_size,
                         identity_.role,
                         {}};
     identity_.name.copy(header.name.data(), header.name.size() - 1);
@@ -111,6 +147,8 @@ class SimulatedHandshake final : public Handshake {
   PeerIdentity identity_;
   std::optional<std::string> server_name_;
   std::uint64_t nonce_;
+  HandshakeCostCallback cost_callback_;
+  std::optional<PreSharedKey> key_;
   std::uint64_t transcript_hash_ = 0;
   Bytes received_;
   Bytes peer_parameters_;
@@ -118,28 +156,28 @@ class SimulatedHandshake final : public Handshake {
 
 class SimulatedCredentials final : public Credentials {
  public:
-  SimulatedCredentials(PeerIdentity identity, std::uint64_t seed, std::function<void()> accept_callback,
-                       std::function<void()> connect_callback)
+  SimulatedCredentials(PeerIdentity identity, std::uint64_t seed, HandshakeCostCallback accept_callback,
+                       HandshakeCostCallback connect_callback)
       : identity_(std::move(identity)),
         accept_callback_(std::move(accept_callback)),
         connect_callback_(std::move(connect_callback)),
         random_(seed) {}
 
   std::unique_ptr<Handshake> create_client_handshake(const std::string& server_name) const override {
-    connect_callback_();
-    return std::make_unique<SimulatedHandshake>(identity_, server_name, random_.draw_bits());
+    return std::make_unique<SimulatedHandshake>(identity_, server_name, random_.draw_bits(),
+                                                connect_callback_);
   }
   std::unique_ptr<Handshake> create_server_handshake() const override {
-    accept_callback_();
-    return std::make_unique<SimulatedHandshake>(identity_, std::nullopt, random_.draw_bits());
+    return std::make_unique<SimulatedHandshake>(identity_, std::nullopt, random_.draw_bits(),
+                                                accept_callback_);
   }
   PeerIdentity get_identity() const override { return identity_; }
   Secret derive_status_secret() const override { return expand_secret(hash_bytes(to_bytes(identity_.name))); }
 
  private:
   PeerIdentity identity_;
-  std::function<void()> accept_callback_;
-  std::function<void()> connect_callback_;
+  HandshakeCostCallback accept_callback_;
+  HandshakeCostCallback connect_callback_;
   mutable Random random_;  // A simulation has one thread.
 };
 
@@ -147,8 +185,8 @@ class SimulatedCredentials final : public Credentials {
 
 std::shared_ptr<const Credentials> create_simulated_credentials(const PeerIdentity& identity,
                                                                 std::uint64_t seed,
-                                                                std::function<void()> accept_callback,
-                                                                std::function<void()> connect_callback) {
+                                                                HandshakeCostCallback accept_callback,
+                                                                HandshakeCostCallback connect_callback) {
   return std::make_shared<SimulatedCredentials>(identity, seed, std::move(accept_callback),
                                                 std::move(connect_callback));
 }

@@ -12,11 +12,17 @@ Host::Host(Environment& environment, const PeerIdentity& identity, std::string n
       environment.network.attach_host(name_, identity.role == PeerRole::kServer, [this](Datagram datagram) {
         if (is_running()) process_->receive_datagram(std::move(datagram));
       });
-  credentials_ = config_.uses_tls ? issue_tls_credentials(identity)
-                                  : create_simulated_credentials(
-                                        identity, environment.scheduler.get_random().draw_bits(),
-                                        [this] { process_->spend_cpu_time(config_.cpu_costs.handshake); },
-                                        [this] { process_->spend_cpu_time(config_.cpu_costs.connect); });
+  credentials_ =
+      config_.uses_tls
+          ? issue_tls_credentials(identity)
+          : create_simulated_credentials(
+                identity, environment.scheduler.get_random().draw_bits(),
+                [this](double share) {
+                  process_->spend_cpu_time(std::chrono::round<Duration>(share * config_.cpu_costs.handshake));
+                },
+                [this](double share) {
+                  process_->spend_cpu_time(std::chrono::round<Duration>(share * config_.cpu_costs.connect));
+                });
   if (config_.store != StoreKind::kNone) storage_ = std::make_unique<LogStorage>(environment, *this);
 }
 

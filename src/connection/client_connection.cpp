@@ -22,7 +22,8 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
       handshake_(std::make_unique<ClientHandshake>(
           context, get_route(), address, server_name, group_.profile,
           failover_ ? failover_->make_parameters() : ClientParameters{{kLocalCapabilities}},
-          context.config.liveness_timeout)) {
+          context.config.liveness_timeout,
+          group.profile.is_peer_link ? context.key_ring.find_link_key(server_name) : std::nullopt)) {
   std::ranges::remove_copy(options.lookup_addresses, std::back_inserter(lookup_addresses_), address);
 }
 
@@ -37,7 +38,8 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
     const LogMember member = failover_->select_member();
     handshake_ = std::make_unique<ClientHandshake>(context, get_route(), member.public_address, member.name,
                                                    group_.profile, failover_->make_parameters(),
-                                                   failover_->get_handshake_timeout());
+                                                   failover_->get_handshake_timeout(),
+                                                   state.predecessor.find_resume_key(member.name));
   }
   id_ = state.point.connection;
   skip_stream_to(state.point.saved_offset, state.point.consumed_offset, state.point.consumed_offset);
@@ -173,6 +175,8 @@ void ClientConnection::handle_owner_packet(const Packet& packet) {
       handle_prepare(*prepare, packet.find_frame<QueueDelayFrame>());
     for (const Frame& frame : packet.frames) {
       if (const auto* group = std::get_if<LogGroupFrame>(&frame)) handle_log_group(*group);
+      if (const auto* keys = std::get_if<ResumeKeysFrame>(&frame); keys != nullptr && owner_)
+        owner_->set_resume_keys(*keys);
     }
     if (const auto* close = packet.find_frame<CloseFrame>())
       handle_owner_close(*close, get_close_reason(packet));

@@ -8,16 +8,19 @@ namespace hst::core {
 
 ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
                                  const std::string& server_name, const ConnectionProfile& profile,
-                                 const ClientParameters& parameters, Duration timeout)
+                                 const ClientParameters& parameters, Duration timeout,
+                                 std::optional<PreSharedKey> key)
     : context_(context),
       profile_(profile),
       address_(address),
       resume_point_(parameters.resume),
-      stream_(context.config.credentials->create_client_handshake(server_name),
-              {.id = {route, context.generate_random<Token>()},
-               .is_from_client = true,
-               .is_peer_link = profile.is_peer_link},
-              [parameters](ByteView) { return encode_parameters(parameters); }) {
+      stream_(
+          context.config.credentials->create_client_handshake(server_name),
+          {.id = {route, context.generate_random<Token>()},
+           .is_from_client = true,
+           .is_peer_link = profile.is_peer_link},
+          [parameters](ByteView) { return encode_parameters(parameters); },
+          [key = std::move(key)](ByteView) { return key; }) {
   timer_.start();
   timeout_.start(timeout);
 }

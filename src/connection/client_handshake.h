@@ -9,7 +9,7 @@ class ClientHandshake {
  public:
   ClientHandshake(EndpointContext& context, Route route, const SocketAddress& address,
                   const std::string& server_name, const ConnectionProfile& profile,
-                  const ClientParameters& parameters, Duration timeout);
+                  const ClientParameters& parameters, Duration timeout, std::optional<PreSharedKey> key);
 
   // Returns whether `packet` shows that the server can still complete this handshake.
   bool handle_packet(const HandshakePacket& packet);

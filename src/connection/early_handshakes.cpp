@@ -12,13 +12,14 @@ bool can_continue_at(const ResumePoint& announced, const ResumePoint& actual) {
 
 }  // namespace
 
-void EarlyHandshakes::start_handshake(const LogMember& member, const ClientParameters& parameters) {
+void EarlyHandshakes::start_handshake(const PossibleOwner& owner, const ClientParameters& parameters) {
   const ResumePoint& point = parameters.resume.value();
   if (handles_by_connection_.contains(point.connection) || context_.is_at_connection_limit()) return;
+  const LogMember member = owner.rank_members().front();
   const ConnectionHandle handle = table_.allocate_handle();
-  auto handshake = std::make_unique<ClientHandshake>(context_, get_index(handle), member.public_address,
-                                                     member.name, context_.application.profile, parameters,
-                                                     kFirstResumeHandshakeTimeout);
+  auto handshake = std::make_unique<ClientHandshake>(
+      context_, get_index(handle), member.public_address, member.name, context_.application.profile,
+      parameters, kFirstResumeHandshakeTimeout, owner.find_resume_key(member.name));
   handshake->send_due_packets();
   entries_[handle] = {handle, point, context_.now + kFirstResumeHandshakeTimeout, std::move(handshake)};
   handles_by_route_[get_index(handle)] = handles_by_connection_[point.connection] = handle;

@@ -24,8 +24,8 @@ class EarlyHandshakes {
 
   EarlyHandshakes(EndpointContext& context, ConnectionTable& table) : context_(context), table_(table) {}
 
-  // Requires `parameters.resume`.
-  void start_handshake(const LogMember& member, const ClientParameters& parameters);
+  // With the best member of the group of `owner`. Requires `parameters.resume`.
+  void start_handshake(const PossibleOwner& owner, const ClientParameters& parameters);
   // Returns false if `packet` belongs to no early handshake.
   bool handle_packet(const auto& packet) {
     const auto handle = handles_by_route_.find(packet.id.client_route);

@@ -6,6 +6,7 @@
 
 #include "connection/capacity_waiters.h"
 #include "connection/connection_profile.h"
+#include "connection/key_ring.h"
 #include "connection/recorder.h"
 #include "connection/scheduler.h"
 #include "crypto/packet_cipher.h"
@@ -83,6 +84,7 @@ struct EndpointContext {
   const Incarnation unrecorded_incarnation;   // No store knows it, so none answers for its connections.
   const std::optional<Secret> status_secret;  // Empty if the endpoint is not a server.
   Recorder recorder;
+  KeyRing key_ring{config};
   HandoffCredit handoff_credit;
   Duration queue_delay{};       // See Endpoint::get_queue_delay.
   Duration scheduling_delay{};  // The part of `queue_delay` for which the process waits for a core.

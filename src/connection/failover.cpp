@@ -69,8 +69,7 @@ void Failover::prepare_resume(const PossibleOwner& owner, const ResumePoint& poi
   if (attempt_ || context_.now < next_early_handshake_time_) return;
   // The member keeps an unused handshake this long, so false suspicions cost it at most one at a time.
   next_early_handshake_time_ = context_.now + context_.config.liveness_timeout;
-  context_.early_handshakes->start_handshake(owner.rank_members().front(),
-                                             {make_parameters().properties, point});
+  context_.early_handshakes->start_handshake(owner, {make_parameters().properties, point});
 }
 
 TimePoint Failover::get_ping_time(TimePoint last_ping_time) const {

@@ -11,9 +11,10 @@ constexpr std::size_t kMaxPacketDataSize = kBaseDatagramSize - 88;
 }  // namespace
 
 HandshakeStream::HandshakeStream(std::unique_ptr<Handshake> handshake, const HandshakePacket& identity,
-                                 Handshake::ParameterSource parameter_source)
+                                 Handshake::ParameterSource parameter_source, Handshake::KeySource key_source)
     : handshake_(std::move(handshake)), next_packet_(identity) {
   handshake_->set_parameter_source(std::move(parameter_source));
+  handshake_->set_key_source(std::move(key_source));
   if (identity.is_from_client) progress_ = handshake_->advance({}, output_);
 }
 

@@ -12,7 +12,7 @@ class HandshakeStream {
  public:
   // `identity` has the fields that all of this side's packets share.
   HandshakeStream(std::unique_ptr<Handshake> handshake, const HandshakePacket& identity,
-                  Handshake::ParameterSource parameter_source);
+                  Handshake::ParameterSource parameter_source, Handshake::KeySource key_source);
 
   bool has_new_data(const HandshakePacket& packet) const {
     return packet.offset <= next_packet_.received_size &&

@@ -18,6 +18,7 @@ void LogReporter::attach_frames(const EndpointContext& context, Epoch epoch, Cap
       context.now - report_time_ >= kReportInterval && frames.get_size() <= kMaxAccompanyingSize;
   if (is_report_due) {
     report_time_ = context.now;
+    key_packet_count_ = std::max<std::uint8_t>(key_packet_count_, 1);
     frames.write_tagged(StorePositionFrame{context.recorder.get_committed_position()});
   }
   if (context.recorder.get_replicated_store() == nullptr ||
@@ -29,6 +30,14 @@ void LogReporter::attach_frames(const EndpointContext& context, Epoch epoch, Cap
   const LogGroup& group = *context.find_local_group();
   if (has_welcome || group.version != first_group_version_)
     frames.write_tagged(LogGroupFrame{epoch, select_member_addresses(context.config, group, client_address)});
+}
+
+void LogReporter::attach_resume_keys(const EndpointContext& context, const ConnectionEpoch& ownership,
+                                     bool has_welcome, Writer& frames) {
+  // The keys of the largest group take a fifth of a packet.
+  if ((key_packet_count_ == 0 && !has_welcome) || frames.get_size() > kBaseDatagramSize / 2) return;
+  if (key_packet_count_ > 0) --key_packet_count_;
+  frames.write_tagged(context.key_ring.issue_resume_keys(*context.find_local_group(), ownership));
 }
 
 }  // namespace hst::core

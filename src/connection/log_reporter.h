@@ -18,11 +18,16 @@ class LogReporter {
   // Adds to a packet that is sent for another reason. `has_welcome` says that it carries the ticket.
   void attach_frames(const EndpointContext& context, Epoch epoch, Capabilities client_capabilities,
                      const SocketAddress& client_address, bool has_welcome, Writer& frames);
+  // Likewise, after attach_frames(), for a resumable ownership. Nothing confirms the keys: the first packets
+  // and each report repeat them, and a client that lacks them uses certificates.
+  void attach_resume_keys(const EndpointContext& context, const ConnectionEpoch& ownership, bool has_welcome,
+                          Writer& frames);
 
  private:
   TimePoint report_time_;
   const std::uint64_t first_position_;
   const std::uint64_t first_group_version_;
+  std::uint8_t key_packet_count_ = 3;  // How many more packets carry the keys.
 };
 
 }  // namespace hst::core

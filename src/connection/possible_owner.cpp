@@ -45,6 +45,22 @@ std::vector<LogMember> PossibleOwner::rank_members() const {
   return members;
 }
 
+void PossibleOwner::set_resume_keys(const ResumeKeysFrame& frame) {
+  if (frame.group_version != group_.version) return;
+  resume_keys_.clear();
+  for (const ResumeKey& key : frame.keys) {
+    if (key.member_index < group_.members.size())
+      resume_keys_.emplace_back(group_.members[key.member_index].name, key);
+  }
+}
+
+std::optional<PreSharedKey> PossibleOwner::find_resume_key(const std::string& member_name) const {
+  for (const auto& [name, key] : resume_keys_) {
+    if (name == member_name) return make_resume_key(key, {question_.connection, question_.epoch}, name);
+  }
+  return std::nullopt;
+}
+
 void PossibleOwner::query_owner(EndpointContext& context, bool is_fence) const {
   StatusQueryPacket query{question_};
   query.question.is_fence = is_fence;

@@ -26,6 +26,9 @@ class PossibleOwner {
   bool has_group() const { return !group_.members.empty(); }
   // The most promising for a resume first.
   std::vector<LogMember> rank_members() const;
+  // Ignores a frame for another version of the group.
+  void set_resume_keys(const ResumeKeysFrame& frame);
+  std::optional<PreSharedKey> find_resume_key(const std::string& member_name) const;
 
   // Asks the owner's address whether the ownership still exists there.
   void send_liveness_query(EndpointContext& context) const { query_owner(context, /*is_fence=*/false); }
@@ -60,6 +63,7 @@ class PossibleOwner {
   DeliveryAnswer answer_{DeliveryState::kPending};
   LogGroup group_;
   std::bitset<LogGroup::kMaxMemberCount> responsive_members_;
+  std::vector<std::pair<std::string, Erasing<ResumeKey>>> resume_keys_;  // With the members' names.
 };
 
 }  // namespace hst::core

@@ -339,6 +339,8 @@ void ServerConnection::attach_frames(Writer& frames) {
   if (is_recorded())
     log_reporter_.attach_frames(context_, channel_->get_epoch(), peer_capabilities_,
                                 channel_->get_peer_address(), has_welcome, frames);
+  if (ownership_recorder_ && is_resumable() && peer_capabilities_.contains(Capability::kResumeKeys))
+    log_reporter_.attach_resume_keys(context_, get_ownership(), has_welcome, frames);
 }
 
 OwnerTicket ServerConnection::make_ticket() const {

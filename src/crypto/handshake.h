@@ -1,5 +1,7 @@
 #pragma once
 
+#include <functional>
+#include <optional>
 #include <string>
 #include <variant>
 
@@ -7,6 +9,13 @@
 #include "hst/credentials.h"
 
 namespace hst {
+
+// Replaces the certificates and the key exchange of a handshake, if the server finds the same key.
+struct PreSharedKey {
+  Bytes label;  // Names the key, in cleartext.
+  Erasing<Secret> secret;
+  PeerIdentity peer;  // Whoever else has `secret`.
+};
 
 // One side of an authenticated key exchange over a reliable byte stream. The client speaks first and last.
 class Handshake {
@@ -16,6 +25,7 @@ class Handshake {
     Erasing<Secret> secret;
     PeerIdentity peer;
     Bytes peer_parameters;  // Empty if the peer sent none.
+    bool has_used_pre_shared_key = false;
   };
   struct Failed {
     std::string reason;
@@ -26,8 +36,12 @@ class Handshake {
   // server receives them as the argument, and sends none to a client that sent none.
   using ParameterSource = std::function<Bytes(ByteView client_parameters)>;
 
+  // Returns the key that a client offers, or the one with `label` that a server accepts.
+  using KeySource = std::function<std::optional<PreSharedKey>(ByteView label)>;
+
   virtual ~Handshake() = default;
-  // Call it before advance().
+  // Call these two before advance().
+  void set_key_source(KeySource source) { key_source_ = std::move(source); }
   void set_parameter_source(ParameterSource source) { parameter_source_ = std::move(source); }
   // Takes the peer's next bytes, which are empty in a client's first call, and appends the bytes to send to
   // `output`. Must not be called after it has returned Complete or Failed.
@@ -35,6 +49,7 @@ class Handshake {
 
  protected:
   ParameterSource parameter_source_;  // May be empty.
+  KeySource key_source_;              // May be empty.
 };
 
 }  // namespace hst

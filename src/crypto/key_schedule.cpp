@@ -94,6 +94,10 @@ Secret derive_status_key(const Secret& status_secret, const OwnershipId& ownersh
                        ownership.epoch.get_value(), ownership.incarnation.get_value());
 }
 
+Secret derive_pre_shared_key(const Secret& issuer_secret, ByteView subject) {
+  return compute_hmac(issuer_secret, subject);
+}
+
 Mac compute_mac(const Secret& key, ByteView message) {
   Mac mac;
   std::copy_n(compute_hmac(key, message).begin(), mac.size(), mac.begin());

@@ -31,6 +31,8 @@ Secret derive_log_secret(const Secret& status_secret, Incarnation incarnation);
 Secret hash_resume_secret(const Secret& resume_secret);
 // The key that authenticates status queries and replies about `ownership`.
 Secret derive_status_key(const Secret& status_secret, const OwnershipId& ownership);
+// `issuer_secret` has no other use, so this needs no label.
+Secret derive_pre_shared_key(const Secret& issuer_secret, ByteView subject);
 
 // HMAC-SHA-256, truncated.
 Mac compute_mac(const Secret& key, ByteView message);

@@ -2,6 +2,8 @@
 
 #include <openssl/err.h>
 
+#include <algorithm>
+
 #include "base/check.h"
 #include "crypto/certificate.h"
 #include "crypto/library_context.h"
@@ -47,8 +49,11 @@ class TlsHandshake final : public Handshake {
     BIO_reset(output_buffer);
 
     if (error == SSL_ERROR_WANT_READ) return Incomplete{};
-    if (error == SSL_ERROR_NONE)
-      return Complete{export_secret(), std::move(peer_), std::move(peer_parameters_)};
+    if (error == SSL_ERROR_NONE) {
+      const bool has_used_key = SSL_session_reused(ssl_.get()) == 1;
+      return Complete{export_secret(), std::move(has_used_key ? pre_shared_key_.value().peer : peer_),
+                      std::move(peer_parameters_), has_used_key};
+    }
     return Failed{rejection_reason_.value_or("TLS handshake failed: " + take_openssl_error())};
   }
 
@@ -76,7 +81,49 @@ class TlsHandshake final : public Handshake {
     return 1;
   }
 
+  // OpenSSL's callbacks for an external pre-shared key. Without a session, the handshake uses certificates.
+  static int offer_key(SSL* ssl, const EVP_MD*, const unsigned char** label, std::size_t* size,
+                       SSL_SESSION** session) {
+    TlsHandshake& self = *static_cast<TlsHandshake*>(SSL_get_app_data(ssl));
+    *session = self.create_key_session({});
+    if (*session == nullptr) return 1;
+    *label = self.pre_shared_key_->label.data();
+    *size = self.pre_shared_key_->label.size();
+    return 1;
+  }
+
+  static int accept_key(SSL* ssl, const unsigned char* label, std::size_t size, SSL_SESSION** session) {
+    *session = static_cast<TlsHandshake*>(SSL_get_app_data(ssl))->create_key_session({label, size});
+    // OpenSSL 3.0 omits the key exchange only without a common group, and no default client has this one.
+    const int group = NID_ffdhe8192;
+    return *session == nullptr || SSL_set1_groups(ssl, &group, 1) == 1;
+  }
+
  private:
+  // A server whose certificate is unknown may be a revoked one.
+  bool may_be_revoked(const PeerIdentity& peer) const {
+    if (!revoked_keys_ || peer.role == PeerRole::kAnonymous) return false;
+    return peer.key_fingerprint.empty() ||
+           std::ranges::any_of(peer.list_chain_fingerprints(),
+                               [&](const std::string& key) { return revoked_keys_->contains(key); });
+  }
+
+  // Returns null if there is no usable key. OpenSSL takes the ownership.
+  SSL_SESSION* create_key_session(ByteView label) {
+    pre_shared_key_ = key_source_ ? key_source_(label) : std::nullopt;
+    if (!pre_shared_key_ || may_be_revoked(pre_shared_key_->peer)) return nullptr;
+    constexpr std::array<std::uint8_t, 2> kCipherSuite{0x13, 0x01};  // TLS_AES_128_GCM_SHA256.
+    const Secret& secret = pre_shared_key_->secret;
+    SSL_SESSION* session = SSL_SESSION_new();
+    HST_CHECK(
+        session && SSL_SESSION_set1_master_key(session, secret.data(), secret.size()) &&
+            SSL_SESSION_set_cipher(session, SSL_CIPHER_find(ssl_.get(), kCipherSuite.data())) &&
+            SSL_SESSION_set1_id_context(session, to_bytes(kExporterLabel).data(), kExporterLabel.size()) &&
+            SSL_SESSION_set_protocol_version(session, TLS1_3_VERSION),
+        "cannot allocate a session: {}", take_openssl_error());
+    return session;
+  }
+
   bool verify_chain(X509_STORE_CTX& chain) {
     const auto reject_peer = [&](int error, std::string_view cause) {
       X509_STORE_CTX_set_error(&chain, error);
@@ -118,6 +165,7 @@ class TlsHandshake final : public Handshake {
   RevokedKeys revoked_keys_;
   std::optional<std::string> server_name_;
   PeerIdentity peer_;
+  std::optional<PreSharedKey> pre_shared_key_;
   Bytes local_parameters_;
   Bytes peer_parameters_;
   std::optional<std::string> rejection_reason_;
@@ -151,8 +199,12 @@ OpenSslPointer<SSL_CTX> create_tls_context(const std::string& key_exchange_group
       "cannot configure TLS 1.3");
   set_groups(*context, key_exchange_group);
   SSL_CTX_clear_options(context, SSL_OP_ENABLE_MIDDLEBOX_COMPAT);
-  SSL_CTX_set_options(context,
-                      SSL_OP_NO_TICKET | SSL_OP_NO_ENCRYPT_THEN_MAC | SSL_OP_NO_EXTENDED_MASTER_SECRET);
+  SSL_CTX_set_options(context, SSL_OP_NO_TICKET | SSL_OP_NO_ENCRYPT_THEN_MAC |
+                                   SSL_OP_NO_EXTENDED_MASTER_SECRET | SSL_OP_ALLOW_NO_DHE_KEX);
+  // A server that verifies certificates accepts no pre-shared key without this.
+  SSL_CTX_set_session_id_context(context, to_bytes(kExporterLabel).data(), kExporterLabel.size());
+  SSL_CTX_set_psk_use_session_callback(context, TlsHandshake::offer_key);
+  SSL_CTX_set_psk_find_session_callback(context, TlsHandshake::accept_key);
   SSL_CTX_set_num_tickets(context, 0);
   SSL_CTX_set_session_cache_mode(context, SSL_SESS_CACHE_OFF);
   // With automatic chain building, each handshake would verify the local certificate and send the root.

@@ -252,11 +252,22 @@ Duration Endpoint::get_peer_silence(const HandoffTarget& target) const {
 void Endpoint::set_credentials(std::shared_ptr<const Credentials> credentials) {
   if (!credentials) throw Error(ErrorKind::kInvalidArgument, "credentials must be set");
   implementation_->get_context().config.credentials = std::move(credentials);
+  implementation_->get_context().key_ring.remove_link_keys();
+}
+
+IssuerSecret Endpoint::set_link_key_issuer(const PeerIdentity& issuer) {
+  return implementation_->get_context().key_ring.set_link_key_issuer(issuer);
+}
+
+Status Endpoint::add_link_keys(ByteView subject, std::span<const Bytes> keys) {
+  return implementation_->get_context().key_ring.add_link_keys(subject, keys) ? Status::kOk
+                                                                              : Status::kInvalidArgument;
 }
 
 void Endpoint::apply_peer_filter() { implementation_->get_peer_router().apply_peer_filter(); }
 
 void Endpoint::close_expired_links(std::chrono::sys_seconds wall_time) {
+  implementation_->get_context().key_ring.set_wall_time(wall_time);
   implementation_->get_peer_router().close_expired_links(wall_time);
 }
 

@@ -113,7 +113,8 @@ Listener::HandshakeList::iterator Listener::start_handshake(const SocketAddress&
 Listener::Exchange::Exchange(const EndpointContext& context, const HandshakePacket& identity,
                              const SocketAddress& source)
     : stream(context.config.credentials->create_server_handshake(), identity,
-             std::bind_front(&Exchange::answer_parameters, this)) {
+             std::bind_front(&Exchange::answer_parameters, this),
+             context.key_ring.make_server_key_source(identity.is_peer_link)) {
   if (!identity.is_peer_link && context.find_local_group() != nullptr && context.can_issue_tickets() &&
       context.recorder.get_replicated_store()->can_commit())
     offer_maker.emplace(context, source);
@@ -150,6 +151,7 @@ void Listener::accept_connection(HandshakeList::iterator pending, const SocketAd
       AcceptedHandshake{is_peer_link ? context_.links : context_.application, stream.derive_keys(resumed),
                         source, stream.get_rtt().value_or(1s), peer, is_recorded, parameters, resume_offer});
   ++context_.statistics.handshakes_completed;
+  if (stream.get_result().has_used_pre_shared_key) ++context_.statistics.pre_shared_keys_accepted;
   remove_handshake(pending);
 }
 

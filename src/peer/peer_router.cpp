@@ -18,7 +18,8 @@ struct PeerRouter::EndRequest {
 // At a source, both links to one target. Otherwise one link.
 struct PeerRouter::Peer {
   bool is_target = false;
-  bool is_kept_alive = false;  // Otherwise a link without an attempt sends nothing.
+  bool is_kept_alive = false;      // Otherwise a link without an attempt sends nothing.
+  bool has_resume_secret = false;  // This server has sent one.
   PeerKey key;
   absl::btree_map<ConnectionHandle, PeerIdentity> identities;  // By link.
   // They fail together, and are empty from then on.
@@ -332,9 +333,13 @@ void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<P
   if (const auto* store_message = std::get_if<StoreMessage>(&message.body)) {
     if (context_.recorder.get_replicated_store() == nullptr) return;
     peer->keep_alive();
+    if (peer->control_link && !std::exchange(peer->has_resume_secret, true))
+      peer->control_link->send_message({.body = context_.key_ring.create_resume_secret()});
     return context_.use_replicated_store().handle_message(PeerLinkId{link.get_value()}, peer->key.name,
                                                           store_message->data);
   }
+  if (const auto* secret = std::get_if<ResumeSecretMessage>(&message.body))
+    return context_.key_ring.set_resume_secret(peer->key.name, *secret);
   if (peer->is_target) {
     if (std::holds_alternative<AcceptMessage>(message.body)) ++peer->answered_offer_count;
     const auto attempt = peer->attempts.find(message.attempt);

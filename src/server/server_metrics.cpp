@@ -79,6 +79,9 @@ void collect_transport_metrics(MetricWriter& writer, const EndpointStatistics& s
   writer.write_values(
       "hst_handshakes_total", "TLS handshakes.", "result",
       {{"completed", statistics.handshakes_completed}, {"failed", statistics.handshakes_failed}});
+  writer.write_value("hst_pre_shared_keys_accepted_total",
+                     "Resumes and peer links that this node accepted without certificates.",
+                     statistics.pre_shared_keys_accepted);
   writer.write_value("hst_retry_cookies_total", "Retry cookies sent.", statistics.retries_sent);
   writer.write_value("hst_forwarded_frames_total", "Frames forwarded to a new owner.",
                      statistics.frames_forwarded);

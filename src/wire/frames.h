@@ -237,12 +237,27 @@ struct CongestedFrame {
   HST_WIRE_FIELDS()
 };
 
+struct ResumeKey {
+  std::uint8_t member_index = 0;
+  Token issuer_id{};
+  Secret secret{};
+  HST_WIRE_FIELDS(member_index, issuer_id, secret)
+};
+
+// Server to client: the pre-shared keys for a resume of this ownership, at the members of that group.
+struct ResumeKeysFrame {
+  static constexpr std::uint8_t kType = 28;
+  std::uint64_t group_version = 0;
+  std::vector<ResumeKey> keys;
+  HST_WIRE_FIELDS(group_version, keys)
+};
+
 using Frame =
     std::variant<PingFrame, WindowFrame, SackFrame, RangeQueryFrame, RangeReportFrame, MtuProbeFrame,
                  MtuAckFrame, PathChallengeFrame, PathResponseFrame, WelcomeFrame, StorePositionFrame,
                  CloseFrame, PrepareFrame, ProbeFrame, ProbeAckFrame, ReadyFrame, VoteFrame, DatagramFrame,
                  ReasonFrame, LogGroupFrame, StallFrame, ResumeFrame, QueueDelayFrame, FecFrame,
-                 LossRateFrame, TrainLossFrame, CongestedFrame>;
+                 LossRateFrame, TrainLossFrame, CongestedFrame, ResumeKeysFrame>;
 
 inline constexpr std::uint8_t kEndOfFrames = 0;
 

@@ -16,6 +16,7 @@ enum class Capability : std::uint32_t {
   kStoreVersion3 = 1 << 7,      // The current peer and ReplicatedStore messages. A peer link requires it.
   kNoReplicatedStore = 1 << 8,  // Only on a peer link: the server ignores StoreMessages.
   kCongestionReports = 1 << 9,  // TrainLossFrame and CongestedFrame.
+  kResumeKeys = 1 << 10,        // ResumeKeysFrame.
 };
 
 struct Capabilities {
@@ -24,7 +25,7 @@ struct Capabilities {
 
   bool contains(Capability capability) const { return (bits & static_cast<std::uint32_t>(capability)) != 0; }
 };
-inline constexpr Capabilities kLocalCapabilities{0b10'1111'1111};
+inline constexpr Capabilities kLocalCapabilities{0b110'1111'1111};
 
 // What every owner of a connection knows about its client.
 struct ClientProperties {

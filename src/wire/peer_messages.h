@@ -156,10 +156,18 @@ struct BackgroundMessage {
   HST_WIRE_FIELDS(is_last, data)
 };
 
+// Lets the receiver issue the keys with which its clients resume at the sender. It belongs to no attempt.
+struct ResumeSecretMessage {
+  static constexpr std::uint8_t kType = 12;
+  Token issuer_id{};
+  Secret secret{};
+  HST_WIRE_FIELDS(issuer_id, secret)
+};
+
 struct PeerMessage {
   using Body = std::variant<OfferMessage, AcceptMessage, RefuseMessage, ChunkMessage, StateMessage,
                             VoteMessage, ForgottenMessage, EndRequestMessage, StoreMessage,
-                            StateCommittedMessage, BackgroundMessage>;
+                            StateCommittedMessage, BackgroundMessage, ResumeSecretMessage>;
   ConnectionEpoch attempt;
   Body body;
 };

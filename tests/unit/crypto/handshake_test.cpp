@@ -105,6 +105,59 @@ TEST_F(HandshakeTest, BothSidesLearnTheSecretAndThePeerIdentity) {
   }
 }
 
+// The client offers `client_secret` for the server "member", which finds `server_secret`.
+Exchange run_key_exchange(const TlsConfig& client, const TlsConfig& server, const Secret& client_secret,
+                          const std::optional<Secret>& server_secret) {
+  const auto client_handshake = create_tls_credentials(client)->create_client_handshake("");
+  const auto server_handshake = create_tls_credentials(server)->create_server_handshake();
+  client_handshake->set_key_source([&](ByteView) {
+    return PreSharedKey{{7}, client_secret, {PeerRole::kServer, "member"}};
+  });
+  server_handshake->set_key_source([&](ByteView label) {
+    EXPECT_THAT(label, testing::ElementsAre(7));
+    return server_secret ? std::optional(PreSharedKey{.secret = *server_secret}) : std::nullopt;
+  });
+  return run_exchange(*client_handshake, *server_handshake);
+}
+
+TEST_F(HandshakeTest, PreSharedKeyReplacesTheCertificateAndTheKeyExchange) {
+  const Exchange exchange = run_key_exchange(anonymous, server, Secret{1}, Secret{1});
+  EXPECT_TRUE(get_result(exchange.server).has_used_pre_shared_key);
+  EXPECT_EQ(get_result(exchange.client).peer.name, "member");
+  EXPECT_EQ(get_result(exchange.client).secret, get_result(exchange.server).secret);
+  EXPECT_NE(get_result(exchange.client).secret,
+            get_result(run_key_exchange(anonymous, server, Secret{1}, Secret{1}).client).secret);
+  // A key share would add 40 bytes.
+  EXPECT_EQ(exchange.flight_sizes.at(1), 147);
+}
+
+TEST_F(HandshakeTest, ServerWithoutThePreSharedKeyPresentsItsCertificate) {
+  const Exchange exchange = run_key_exchange(anonymous, server, Secret{1}, std::nullopt);
+  EXPECT_FALSE(get_result(exchange.client).has_used_pre_shared_key);
+  EXPECT_EQ(get_result(exchange.client).peer.name, "gateway-0");
+  EXPECT_EQ(exchange.flight_sizes.size(), 3);
+  EXPECT_THAT(get_failure(run_key_exchange(anonymous, foreign, Secret{1}, std::nullopt).client),
+              HasSubstr("certificate was rejected"));
+}
+
+TEST_F(HandshakeTest, DifferentPreSharedKeysFail) {
+  EXPECT_THAT(get_failure(run_key_exchange(anonymous, server, Secret{1}, Secret{2}).server),
+              HasSubstr("binder"));
+}
+
+TEST_F(HandshakeTest, ClientWithRevokedKeysOffersNoKeyForAnUnknownCertificate) {
+  const auto revoked_keys = std::make_shared<std::set<std::string>>(
+      std::set{read_certificate_identity(server.certificate_pem).key_fingerprint});
+  const auto context = create_unchecked_context(client);
+  const auto client_handshake = create_tls_client_handshake(*context, "", revoked_keys);
+  const auto server_handshake = create_tls_credentials(server)->create_server_handshake();
+  for (Handshake* handshake : {client_handshake.get(), server_handshake.get()})
+    handshake->set_key_source([](ByteView) {
+      return PreSharedKey{{7}, Secret{1}, {PeerRole::kServer, "gateway-0"}};
+    });
+  EXPECT_THAT(get_failure(run_exchange(*client_handshake, *server_handshake).client), HasSubstr("revoked"));
+}
+
 TEST_F(HandshakeTest, EachHandshakeHasItsOwnSecret) {
   EXPECT_NE(get_result(run_exchange(anonymous, server).client).secret,
             get_result(run_exchange(anonymous, server).client).secret);
