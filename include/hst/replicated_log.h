@@ -15,6 +15,7 @@ namespace hst {
 
 class AccountStore;
 class LogRecordStore;
+class SpanRecordStore;
 
 // A node that can be a member of log groups.
 struct LogNode {
@@ -53,8 +54,9 @@ struct ReplicatedLogConfig {
   // Receives a sentence for the operator about each election, change of members and seal of `log`. It must
   // not call the ReplicatedLog.
   std::function<void(Incarnation log, const std::string& text)> event_callback;
-  // Required. The log must not run before the process has had its fresh read.
+  // Both are required. The log must not run before the process has had its fresh read.
   std::shared_ptr<LogRecordStore> log_records;
+  std::shared_ptr<SpanRecordStore> span_records;
 };
 
 // What a node tells the owners whose logs it holds. They replace a member that is not serving, if they can.

@@ -2,7 +2,7 @@ find_package(CLI11 REQUIRED)
 
 add_executable(hst_sim main.cpp scale.cpp sweep.cpp)
 set_target_properties(hst_sim PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})
-target_link_libraries(hst_sim PRIVATE CLI11::CLI11 hst_sim_controller hst_sim_venue)
+target_link_libraries(hst_sim PRIVATE CLI11::CLI11 hst_sim_controller hst_sim_spans hst_sim_venue)
 
 add_test(NAME simulator_seeds COMMAND hst_sim --seeds 1-10000 --coverage)
 add_test(NAME simulator_call_seeds COMMAND hst_sim --suite calls --seeds 1-3000)
@@ -10,6 +10,7 @@ add_test(NAME simulator_replication_seeds COMMAND hst_sim --suite replication --
 add_test(NAME simulator_machine_seeds COMMAND hst_sim --suite machines --seeds 1-500)
 add_test(NAME simulator_server_seeds COMMAND hst_sim --suite server --seeds 1-1000)
 add_test(NAME simulator_account_seeds COMMAND hst_sim --suite accounts --seeds 1-500)
+add_test(NAME simulator_spans_seeds COMMAND hst_sim --suite spans --seeds 1-200)
 add_test(NAME simulator_controller_seeds COMMAND hst_sim --suite controller --seeds 1-200)
 add_test(NAME simulator_lifecycle_seeds COMMAND hst_sim --suite lifecycle --seeds 1-4)
 

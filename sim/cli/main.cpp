@@ -8,6 +8,7 @@
 #include "sim/cli/scale.h"
 #include "sim/cli/sweep.h"
 #include "sim/controller/controller_run.h"
+#include "sim/spans/span_run.h"
 #include "sim/venue/lifecycle_run.h"
 #include "sim/venue/venue_run.h"
 #include "support/logging.h"
@@ -44,6 +45,7 @@ int run_program(int argument_count, char** arguments) {
       {"server", std::bind_front(run_venue_seed, /*has_accounts=*/false)},
       {"accounts", std::bind_front(run_venue_seed, /*has_accounts=*/true)},
       {"controller", run_controller_seed},
+      {"spans", run_spans_seed},
       {"lifecycle", run_lifecycle_seed}};
   app.add_option("--suite", suite_name, "The kind of run that a seed selects")
       ->transform(CLI::IsMember(suites, CLI::ignore_case))

@@ -5,6 +5,7 @@
 
 #include "controller/controller.h"
 #include "controller/node_log_records.h"
+#include "controller/node_span_records.h"
 #include "hst/control.h"
 #include "metadata/memory_database.h"
 #include "metadata/simulated_store.h"
@@ -216,6 +217,7 @@ class NodeParty final : public ClientParty, public EmbeddedNode {
   }
 
   LogRecordStore& get_log_records() { return log_records_; }
+  SpanRecordStore& get_span_records() { return span_records_; }
   bool is_fresh() const override { return client_.is_saved_view_fresh(); }
   controller::NodeClient& get_client() override { return client_; }
   void handle_event(const Event& event) override { client_.get_client().handle_event(event); }
@@ -232,6 +234,7 @@ class NodeParty final : public ClientParty, public EmbeddedNode {
   SimulatedStore store_{file_->database, network_.delay};
   controller::NodeClient client_;
   controller::NodeLogRecords log_records_{client_};
+  controller::NodeSpanRecords span_records_{client_};
 };
 
 }  // namespace
@@ -291,6 +294,7 @@ EmbeddedNode& EmbeddedControlPlane::start_node(ReplicatedLogConfig& config, Memo
   const auto node = std::make_shared<NodeParty>(implementation_->network, config.node_name,
                                                 std::static_pointer_cast<ViewFile>(file), change_callback);
   config.log_records = {node, &node->get_log_records()};
+  config.span_records = {node, &node->get_span_records()};
   return *node;
 }
 

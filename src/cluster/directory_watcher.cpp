@@ -107,6 +107,7 @@ void DirectoryWatcher::start_node_client(std::vector<controller::ControllerAddre
     client_ = &node_client_.emplace(std::move(config), endpoint_, *view_store_, timers_).get_client();
   });
   log_records_ = std::make_shared<controller::NodeLogRecords>(*node_client_);
+  span_records_ = std::make_shared<controller::NodeSpanRecords>(*node_client_);
 }
 
 // The controller has everything that an unreadable view had, unless its own store is lost too.

@@ -2,6 +2,7 @@
 
 #include "cluster/member_address_filter.h"
 #include "controller/node_log_records.h"
+#include "controller/node_span_records.h"
 #include "hst/address_watcher.h"
 #include "hst/cluster_file.h"
 #include "hst/event_loop.h"
@@ -42,9 +43,10 @@ class DirectoryWatcher {
   const Directory& get_directory() const { return directory_; }
   bool is_removed_node(std::string_view name) const { return decoder_.is_removed(name); }
   const controller::ControllerClient& get_client() const { return *client_; }
-  // These two are only for a node.
+  // These three are only for a node.
   controller::NodeClient& get_node_client() { return *node_client_; }
   std::shared_ptr<LogRecordStore> get_log_records() { return log_records_; }
+  std::shared_ptr<SpanRecordStore> get_span_records() { return span_records_; }
 
   // As in ControllerClient. Only the records of such a read list every log that can have committed.
   void request_verified_read(std::function<void()> callback) {
@@ -92,6 +94,7 @@ class DirectoryWatcher {
   std::unique_ptr<MetadataStore> view_store_;
   std::optional<controller::NodeClient> node_client_;
   std::shared_ptr<controller::NodeLogRecords> log_records_;
+  std::shared_ptr<controller::NodeSpanRecords> span_records_;
   std::optional<controller::ControllerClient> tool_client_;
   controller::ControllerClient* client_ = nullptr;  // The node's or the tool's.
   AddressWatcher member_addresses_{[this] { post_to_loop([this] { update_member_addresses(); }); }};

@@ -10,11 +10,25 @@ namespace {
 // Bounds the arithmetic. Later and earlier clocks count as these.
 constexpr SystemTime kMaxClockTime{std::chrono::years{200}};
 
-// The lower and the upper median.
-std::pair<Duration, Duration> find_medians(std::vector<Duration> values) {
-  std::ranges::sort(values);
-  return {values[(values.size() - 1) / 2], values[values.size() / 2]};
-}
+constexpr std::size_t kMaxOffsetCount = 16;
+
+class OffsetLists {
+ public:
+  void add_offsets(const std::pair<Duration, Duration>& early_and_late) {
+    early_offsets_.push_back(early_and_late.first);
+    late_offsets_.push_back(early_and_late.second);
+  }
+  // The lower median of the early offsets, and the upper one of the late offsets.
+  std::pair<Duration, Duration> find_medians() {
+    std::ranges::sort(early_offsets_);
+    std::ranges::sort(late_offsets_);
+    return {early_offsets_[(early_offsets_.size() - 1) / 2], late_offsets_[late_offsets_.size() / 2]};
+  }
+
+ private:
+  std::vector<Duration> early_offsets_;
+  std::vector<Duration> late_offsets_;
+};
 
 }  // namespace
 
@@ -24,48 +38,50 @@ void ClusterClock::add_sample(const std::string& node_name, const std::string& d
       std::clamp(time, SystemTime{}, kMaxClockTime).time_since_epoch() - now.time_since_epoch();
   // A smaller difference is the delay of the report.
   constexpr Duration kMinStep = std::chrono::milliseconds{100};
-  const auto [entry, is_new] = samples_.try_emplace(node_name);
-  if (!is_new && entry->second.domain == domain && abs(offset - entry->second.offset) < kMinStep) return;
-  entry->second = {domain, offset};
+  NodeClock& clock = clocks_[node_name];
+  std::deque<Offset>& offsets = clock.offsets;
+  if (!offsets.empty() && clock.domain == domain && abs(offset - offsets.back().value) < kMinStep) return;
+  clock.domain = domain;
+  while (!offsets.empty() && offsets.back().value >= offset) offsets.pop_back();
+  // The newest earlier offset gives way, so that the lowest one stays.
+  if (offsets.size() == kMaxOffsetCount) offsets.pop_back();
+  if (!offsets.empty()) offsets.back().end_time = now;
+  offsets.push_back({offset});
   has_new_samples_ = true;
 }
 
 void ClusterClock::remove_node(const std::string& node_name) {
-  has_new_samples_ |= samples_.erase(node_name) > 0;
+  has_new_samples_ |= clocks_.erase(node_name) > 0;
 }
 
 void ClusterClock::update_estimate(std::size_t domain_count, Duration retention_age, TimePoint now) {
-  while (early_offsets_.size() > 1 && now - early_offsets_.front().end_time >= retention_age)
-    early_offsets_.pop_front();
-  if (std::exchange(domain_count_, domain_count) == domain_count && !has_new_samples_) return;
+  const auto is_outdated = [&](TimePoint end_time) {
+    return end_time != kNever && now - end_time >= retention_age;
+  };
+  if (std::exchange(domain_count_, domain_count) == domain_count && !has_new_samples_ &&
+      !is_outdated(first_step_time_))
+    return;
   has_new_samples_ = false;
-  std::map<std::string_view, std::vector<Duration>> domain_offsets;
-  for (const auto& [name, sample] : samples_) domain_offsets[sample.domain].push_back(sample.offset);
-  late_offset_.reset();
-  if (domain_offsets.size() < std::clamp<std::size_t>(domain_count, 1, 2)) return;
-  std::vector<Duration> lower_offsets;
-  std::vector<Duration> upper_offsets;
-  for (auto& [domain, offsets] : domain_offsets) {
-    const auto [lower, upper] = find_medians(std::move(offsets));
-    lower_offsets.push_back(lower);
-    upper_offsets.push_back(upper);
+  first_step_time_ = kNever;
+  std::map<std::string_view, OffsetLists> domains;
+  for (auto& [name, clock] : clocks_) {
+    while (is_outdated(clock.offsets.front().end_time)) clock.offsets.pop_front();
+    first_step_time_ = std::min(first_step_time_, clock.offsets.front().end_time);
+    domains[clock.domain].add_offsets({clock.offsets.front().value, clock.offsets.back().value});
   }
-  late_offset_ = find_medians(std::move(upper_offsets)).second;
-  // Without an age, only the present estimate matters.
-  if (retention_age == Duration::max()) early_offsets_.clear();
-  const Duration early_offset = find_medians(std::move(lower_offsets)).first;
-  while (!early_offsets_.empty() && early_offsets_.back().offset >= early_offset) early_offsets_.pop_back();
-  if (!early_offsets_.empty()) early_offsets_.back().end_time = std::min(early_offsets_.back().end_time, now);
-  early_offsets_.push_back({early_offset});
+  estimate_.reset();
+  if (domains.size() < std::clamp<std::size_t>(domain_count, 1, 2)) return;
+  OffsetLists cluster;
+  for (auto& [domain, offsets] : domains) cluster.add_offsets(offsets.find_medians());
+  estimate_ = cluster.find_medians();
 }
 
 std::optional<SystemTime> ClusterClock::get_late_time(TimePoint now) const {
-  return late_offset_ ? std::optional{SystemTime{now.time_since_epoch() + *late_offset_}} : std::nullopt;
+  return estimate_ ? std::optional{SystemTime{now.time_since_epoch() + estimate_->second}} : std::nullopt;
 }
 
 std::optional<SystemTime> ClusterClock::get_early_time(TimePoint now) const {
-  if (!late_offset_) return std::nullopt;
-  return SystemTime{now.time_since_epoch() + early_offsets_.front().offset};
+  return estimate_ ? std::optional{SystemTime{now.time_since_epoch() + estimate_->first}} : std::nullopt;
 }
 
 }  // namespace hst::controller

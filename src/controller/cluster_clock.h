@@ -20,25 +20,26 @@ class ClusterClock {
 
   // Both are empty until clocks of two domains, or of the only one, are known.
   std::optional<SystemTime> get_late_time(TimePoint now) const;
-  // It follows a forward step only after `retention_age`, so a step of all clocks expires nothing either.
+  // It follows a node's forward step only after `retention_age`, so a step of all clocks expires nothing
+  // either.
   std::optional<SystemTime> get_early_time(TimePoint now) const;
 
  private:
   // Offsets are from the controller's monotonic clock.
-  struct Sample {
-    std::string domain;
-    Duration offset{};
+  struct Offset {
+    Duration value{};
+    TimePoint end_time = kNever;  // When a higher one replaced it.
   };
-  struct EarlyOffset {
-    Duration offset{};
-    TimePoint end_time = kNever;  // When a higher estimate replaced it.
+  struct NodeClock {
+    std::string domain;
+    std::deque<Offset> offsets;  // Ascending in both fields. The last is the present one.
   };
 
-  std::map<std::string, Sample> samples_;
+  std::map<std::string, NodeClock> clocks_;
   bool has_new_samples_ = false;
+  TimePoint first_step_time_ = kNever;  // The lowest Offset::end_time.
   std::size_t domain_count_ = 0;
-  std::optional<Duration> late_offset_;
-  std::deque<EarlyOffset> early_offsets_;  // Ascending in both fields.
+  std::optional<std::pair<Duration, Duration>> estimate_;  // The early and the late offset.
 };
 
 }  // namespace hst::controller

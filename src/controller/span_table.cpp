@@ -58,7 +58,10 @@ void SpanTable::set_span(SpanRecord record, std::uint64_t commit_number, TimePoi
       continue;
     }
     std::uint64_t& number = span.naming_numbers.try_emplace(name, commit_number).first->second;
-    number = std::min(number, commit_number);
+    // A drained node's disk may have been replaced since its last report as a spare holder.
+    const auto previous = span.record.roles.find(name);
+    const bool is_promoted = previous != span.record.roles.end() && previous->second < role;
+    number = is_promoted ? commit_number : std::min(number, commit_number);
     node.spans.insert(range);
     node.spans_size += record.size;
   }

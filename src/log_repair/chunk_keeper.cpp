@@ -118,7 +118,8 @@ bool ChunkKeeper::is_span_overdue(SystemTime oldest_time) const {
 void ChunkKeeper::mark_written_logs() {
   for (const auto& [log, written] : written_logs_) {
     const std::optional<ChunkHost::OpenGeneration> open = host_.find_open_generation(log);
-    if (!open || open->begin_index != written.begin_index || log_reports_.contains(log) ||
+    if (!open || open->begin_index != written.begin_index || get_write_index(log) != written.write_index ||
+        log_reports_.contains(log) ||
         (written.oldest_open_time && is_span_overdue(*written.oldest_open_time))) {
       marked_logs_.insert(log);
     }
@@ -139,8 +140,7 @@ void ChunkKeeper::examine_log(Incarnation log, TimePoint now) {
   report.awaited_indexes = intersect_indexes(report.missing_indexes, spans.fetched_indexes);
 
   const std::optional<ChunkHost::OpenGeneration> open = host_.find_open_generation(log);
-  const std::uint64_t write_index =
-      std::min(store_.get_required_index(log), open ? open->applied_end_index : UINT64_MAX);
+  const std::uint64_t write_index = get_write_index(log);
   report.unwritten_indexes = report.missing_indexes;
   report.unwritten_indexes.erase({0, write_index});
   IndexSet fetched_indexes = host_.is_disk_failed() ? IndexSet{} : report.awaited_indexes;
@@ -152,6 +152,7 @@ void ChunkKeeper::examine_log(Incarnation log, TimePoint now) {
       written.next_fetch_time = now + kUnwrittenFetchDelay;
     }
     fetched_indexes.erase({std::max(write_index, written.fetch_end_index), UINT64_MAX});
+    written.write_index = write_index;
     written.begin_index = open ? std::optional{open->begin_index} : std::nullopt;
     if (report.unrecorded_spans.empty() && !has_unwritten_closed_entries(log)) {
       if (!open) {
@@ -203,8 +204,7 @@ std::vector<UnrecordedSpan> ChunkKeeper::list_unrecorded_spans(Incarnation log, 
   const IndexSet intact_indexes = store_.get_catalog().get_indexes(log);
   IndexSet indexes = intact_indexes;
   for (const auto& range : store_.get_damaged_catalog().get_indexes(log)) indexes.insert(range);
-  if (open)
-    indexes.insert({open->begin_index, std::min(store_.get_required_index(log), open->applied_end_index)});
+  if (open) indexes.insert({open->begin_index, get_write_index(log)});
   indexes = subtract_indexes(std::move(indexes), spans.recorded_indexes);
   indexes.erase({0, store_.get_floor(log)});
 
@@ -242,8 +242,12 @@ std::vector<UnrecordedSpan> ChunkKeeper::list_unrecorded_spans(Incarnation log, 
           continue;
         }
       }
-      const auto members = chunk == first_chunk ? written.member_names.end()
-                                                : written.member_names.find(first_chunk->generation);
+      auto members = written.member_names.end();
+      if (is_open && !written.member_names.empty()) {
+        --members;
+      } else if (chunk != first_chunk) {
+        members = written.member_names.find(first_chunk->generation);
+      }
       span.member_names =
           members != written.member_names.end() ? members->second : host_.list_log_members(log);
       if (!span.member_names.empty()) span.owner_name = span.member_names.front();
@@ -252,6 +256,11 @@ std::vector<UnrecordedSpan> ChunkKeeper::list_unrecorded_spans(Incarnation log, 
     }
   }
   return result;
+}
+
+std::uint64_t ChunkKeeper::get_write_index(Incarnation log) const {
+  const std::optional<ChunkHost::OpenGeneration> open = host_.find_open_generation(log);
+  return std::min(store_.get_required_index(log), open ? open->applied_end_index : UINT64_MAX);
 }
 
 bool ChunkKeeper::has_unwritten_closed_entries(Incarnation log) const {

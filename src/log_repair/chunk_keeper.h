@@ -82,6 +82,7 @@ class ChunkKeeper {
     TimePoint next_fetch_time;
     // These tell whether a tick must examine the log.
     std::optional<std::uint64_t> begin_index;
+    std::uint64_t write_index = 0;
     std::optional<SystemTime> oldest_open_time;
   };
 
@@ -90,6 +91,8 @@ class ChunkKeeper {
   void examine_log(Incarnation log, TimePoint now);
   void remove_released_chunks(Incarnation log, const HeldSpans& spans);
   std::vector<UnrecordedSpan> list_unrecorded_spans(Incarnation log, const HeldSpans& spans);
+  // This node has written all earlier entries of the log that it ever will.
+  std::uint64_t get_write_index(Incarnation log) const;
   bool has_unwritten_closed_entries(Incarnation log) const;
   bool is_span_overdue(SystemTime oldest_time) const;
   HolderReport make_report() const;

@@ -99,6 +99,7 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(EventLoop& loop, const NodeSet
                                         {{"log", fmt::format("{:016x}", log.get_value())}, {"detail", text}});
                              }};
   config.log_records = watcher.get_log_records();
+  config.span_records = watcher.get_span_records();
   config.resume_timeout = settings.resume_timeout.value_or(2 * settings.endpoint.liveness_timeout);
   // Twice the time for which a client with the cluster's settings asks, in case it was paused.
   const Duration query_duration = std::max(settings.endpoint.final_offset_timeout, config.resume_timeout);

@@ -1,0 +1,1 @@
+hst_add_module(hst_sim_spans hst_simulator hst_controller hst_log_repair)

@@ -1,0 +1,1 @@
+hst_add_test(log_repair_test hst_sim_spans hst_test_support)
