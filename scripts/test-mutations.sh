@@ -131,7 +131,7 @@ check_mutation "answering without a committed fence" ownership/ownership_table.c
   'if (!row || !row->is_fenced)' 'if (!row)'
 check_mutation "keeping the changes that precede a checkpoint" ownership/resumable_state.cpp \
   'changes_.clear();' ''
-check_mutation "omitting FIN from a snapshot" ownership/resumable_state.cpp \
+check_mutation "omitting FIN from a pass" ownership/resumable_state.cpp \
   'has_fin_(image.has_fin)' 'has_fin_(false)'
 check_mutation "confirming a handoff before its activation is committed" connection/server_connection.cpp \
   'activation_batch_ = last_batch_;' ''

@@ -47,9 +47,9 @@ struct ReplicatedLogConfig {
   Duration resume_timeout = std::chrono::seconds{60};
   // Absence after which a holder's closed generations are copied to another node.
   Duration repair_delay = std::chrono::minutes{10};
-  // Of the sessions' and accounts' state in this node's log, at most 3 GiB. Above it the log needs a restart,
-  // because a snapshot and its generation must fit into one commit of 4 GiB.
-  std::uint64_t max_snapshot_size = std::uint64_t{3} << 30;
+  // The committed entries of each log that a member keeps in memory, in bytes. A member that lags by more
+  // gets a state transfer. It is also the least size of the entries between two checkpoints.
+  std::uint64_t entry_cache_size = std::uint64_t{8} << 20;
   DeliveryLogConfig storage;
   // Receives a sentence for the operator about each election, change of members and seal of `log`. It must
   // not call the ReplicatedLog.

@@ -92,6 +92,9 @@ void draw_replication_config(Random& random, Side side, HostConfig& config) {
   config.log.segment_size = 64 << 10;
   config.endpoint.prepare_timeout = EndpointConfig{}.prepare_timeout;  // It also limits a resume.
   config.replication.repair_delay = random.draw_log_uniform(1s, 20s);
+  // The small sizes cause passes of many parts, and state transfers. A copy of the generator draws them, so
+  // that the seeds of regression tests keep their faults.
+  config.replication.entry_cache_size = Random(random).draw_choice({2 << 10, 16 << 10, 8 << 20});
 }
 
 void draw_tight_limits(Random& random, EndpointConfig& config) {

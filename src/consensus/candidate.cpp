@@ -32,7 +32,8 @@ void Candidate::run_update(const SyncedState&) {
 void Candidate::handle_vote(std::size_t slot, const Vote& vote, bool is_rolled_back) {
   if (vote.term != term_) return;
   if (vote.progress.get_rank() > best_progress_.get_rank()) {
-    if (!vote.suffix) return;
+    // The entries in a gap may be committed.
+    if (!vote.suffix || replica_.has_gap_before(vote.suffix->term, vote.suffix->first_index)) return;
     OwnedSuffix suffix = copy_suffix(*vote.suffix);
     // A copy that ends before a decided entry is stale, however it ranks: this node's own is damaged.
     if (replica_.can_accept_suffix(suffix)) {

@@ -23,13 +23,17 @@ inline OwnershipKey make_account_key(Epoch epoch) { return {kAccountConnection, 
 
 using storage::kCommandEntryKind;
 using storage::kRecordsEntryKind;
-using storage::kSnapshotEntryKind;
+// The first entry of a generation, which has no effect. A stored one can have a snapshot as its data.
+inline constexpr std::uint8_t kBeginEntryKind = storage::kSnapshotEntryKind;
 
 // The owner shares a batch with its entry until that is committed.
 using SharedBytes = std::shared_ptr<const Bytes>;
 using Entry = storage::BasicEntry<SharedBytes>;
 
 inline SharedBytes share_bytes(Bytes bytes) { return std::make_shared<const Bytes>(std::move(bytes)); }
+inline Entry make_begin_entry(std::uint64_t position, SystemTime time) {
+  return {kFirstTerm, position, kBeginEntryKind, share_bytes({}), time};
+}
 inline storage::EntryView to_storage_entry(const Entry& entry) {
   return {entry.term, entry.position, entry.kind, *entry.data, entry.time};
 }
@@ -79,7 +83,7 @@ struct CloseCommand {
   HST_WIRE_FIELDS(next_members)
 };
 
-// The last entry of a generation of a sealed log. The next one begins with the snapshot and the SealCommand.
+// The last entry of a generation of a sealed log. The next one repeats the SealCommand after its first entry.
 struct MoveCommand {
   static constexpr std::uint8_t kType = storage::kMoveCommandType;
   std::vector<Member> next_members;

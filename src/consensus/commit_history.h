@@ -30,8 +30,9 @@ struct CommitHistory {
   std::vector<Run> runs;  // A generation whose entries all have the first term needs none.
   HST_WIRE_FIELDS(begin_generation, end_generation, runs)
 
-  // `generation_runs` are those of `end_generation`, in order.
-  void add_generation(const std::vector<Run>& generation_runs) {
+  // `generation_runs` are those of `end_generation`, in order. They need not have its number.
+  void add_generation(std::vector<Run> generation_runs) {
+    for (Run& run : generation_runs) run.generation = end_generation;
     if (generation_runs.size() > 1) {
       while (!runs.empty() && runs.size() + generation_runs.size() > kMaxRunCount) {
         begin_generation = runs.front().generation + 1;

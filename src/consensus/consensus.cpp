@@ -40,10 +40,15 @@ void Consensus::become_follower(Term term, Incarnation leader) {
   pre_vote_.reset();
 }
 
+bool Consensus::is_obsolete(Term append_term) const {
+  const Term term = replica_.get_promised_term();
+  return append_term < term || (append_term == term && find_leader());
+}
+
 void Consensus::handle_append(Peer& sender, const Append& append) {
   const Term term = append.suffix.term;
   const bool is_from_leader = append.stream_id != Append::kRelayed;
-  if (term < replica_.get_promised_term() || (term == replica_.get_promised_term() && find_leader())) {
+  if (is_obsolete(term)) {
     if (is_from_leader)
       context_.peers.send_message(sender, Rejection{append.header, replica_.get_promised_term()});
     return;
@@ -97,11 +102,22 @@ void Consensus::handle_message(std::size_t slot, const Poll& poll) {
   // The entries that the member lacks may make its election unnecessary, so they precede the reply.
   catch_up_member(slot, poll.progress);
   if (!poll.min_silence) return;
+  const bool is_granted = should_grant_pre_vote(slot, poll);
+  // It gets the state first. A refusal would tell it that its leader is reachable.
+  if (is_granted && must_refuse_candidate(poll.progress)) return refuse_candidate(poll.highest_term);
   // The candidate passes it on to the other voters, ahead of its request.
   context_.disk_witness.send_evidence(group_.get_member(slot), group_.get_generation());
-  context_.peers.send_message(group_.get_member(slot),
-                              PollReply{poll.header, replica_.get_progress(), replica_.get_promised_term(),
-                                        should_grant_pre_vote(slot, poll)});
+  context_.peers.send_message(group_.get_member(slot), PollReply{poll.header, replica_.get_progress(),
+                                                                 replica_.get_promised_term(), is_granted});
+}
+
+bool Consensus::must_refuse_candidate(const Progress& progress) const {
+  return progress.get_rank() < replica_.get_progress().get_rank() && replica_.is_state_needed(progress);
+}
+
+void Consensus::refuse_candidate(Term term) {
+  if (term > replica_.get_promised_term()) become_follower(term, {});
+  refused_term_ = std::max(refused_term_, term);
 }
 
 bool Consensus::should_grant_pre_vote(std::size_t slot, const Poll& poll) {
@@ -120,8 +136,27 @@ void Consensus::catch_up_member(std::size_t slot, const Progress& progress) {
     leader->probe_member(slot);
   } else if (is_behind && replica_.get_state().accepted_term >= kFirstTerm &&
              !context_.peers.has_large_backlog(peer)) {
-    context_.peers.send_message(peer, replica_.make_append(progress, Append::kRelayed));
+    if (!replica_.is_state_needed(progress)) {
+      context_.peers.send_message(peer, replica_.make_append(progress, Append::kRelayed));
+    } else if (progress.generation < group_.get_generation().number || must_refuse_candidate(progress)) {
+      group_.request_state(slot);
+      context_.schedule.request_update();
+    }
   }
+}
+
+void Consensus::finish_transfer(std::size_t slot) {
+  if (Leader* leader = find_leader()) {
+    leader->finish_transfer(slot);
+  } else if (replica_.get_state().accepted_term >= kFirstTerm) {
+    context_.peers.send_message(group_.get_member(slot), replica_.make_transfer_end(Append::kRelayed));
+  }
+}
+
+// A suffix of such a term that starts after a gap ranks above this copy.
+bool Consensus::should_install_state(const Append& append) const {
+  return !is_obsolete(append.suffix.term) &&
+         replica_.has_gap_before(append.suffix.term, append.suffix.first_index);
 }
 
 void Consensus::handle_message(std::size_t slot, const PollReply& reply) {
@@ -131,6 +166,8 @@ void Consensus::handle_message(std::size_t slot, const PollReply& reply) {
 }
 
 void Consensus::handle_message(std::size_t slot, const VoteRequest& request) {
+  if (request.term >= replica_.get_promised_term() && must_refuse_candidate(request.progress))
+    return refuse_candidate(request.term);
   Peer& candidate = group_.get_member(slot);
   if (request.term > replica_.get_promised_term()) become_follower(request.term, candidate.get_incarnation());
   Follower* follower = find_follower();
@@ -176,6 +213,12 @@ void Consensus::update_role(const SyncedState& synced) {
 }
 
 void Consensus::advance_election(const SyncedState& synced) {
+  // No other member may have a reason to campaign.
+  if (Follower* follower = find_follower(); follower && !campaign_silence_ &&
+                                            refused_term_ > replica_.get_state().accepted_term &&
+                                            follower->check_leader_lost(Schedule::kTickInterval)) {
+    campaign(Schedule::kTickInterval);
+  }
   const std::optional<Duration> min_silence = std::exchange(campaign_silence_, std::nullopt);
   if (!min_silence || !find_follower() || !group_.get_local_slot()) {
     pre_vote_.reset();

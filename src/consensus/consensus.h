@@ -48,6 +48,11 @@ class Consensus {
   void handle_reconnection(std::size_t slot);
   // Sends the member what it lacks of this generation's committed entries.
   void catch_up_member(std::size_t slot, const Progress& progress);
+  // The member has been sent the last part of a state transfer, which Group::request_state() has started.
+  void finish_transfer(std::size_t slot);
+  // Whether `append`, which ends a state transfer within this generation, gives this node a better copy that
+  // it could not get from the entries alone.
+  bool should_install_state(const Append& append) const;
 
   // An update calls the first, then appends and writes entries, and then calls the second.
   void update_role(const SyncedState& synced);
@@ -55,6 +60,10 @@ class Consensus {
 
  private:
   bool should_grant_pre_vote(std::size_t slot, const Poll& poll);
+  // Whether a candidate with `progress` ranks lower, and needs entries that this node has released.
+  bool must_refuse_candidate(const Progress& progress) const;
+  void refuse_candidate(Term term);
+  bool is_obsolete(Term append_term) const;
   void observe_progress(std::size_t slot, const Progress& progress);
   void step_down();
   void become_follower(Term term, Incarnation leader);
@@ -67,6 +76,9 @@ class Consensus {
   Replica& replica_;
   std::variant<Follower, Candidate, Leader> role_;
   std::optional<Duration> campaign_silence_;
+  // The highest term of a candidate that this node has refused for its gap. Until this node has accepted such
+  // a term, that candidate rejects its state.
+  Term refused_term_ = 0;
   Supporters campaign_incarnations_{};  // The members' processes when the last campaign began.
   RollbackDetector rollback_detector_;
   std::optional<PreVote> pre_vote_;  // Only a follower has one.

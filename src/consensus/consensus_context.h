@@ -16,6 +16,7 @@ struct ConsensusContext {
   DiskWitness& disk_witness;
   const LogEventCallback report_event;
   std::uint64_t election_count = 0;
+  std::uint64_t transfer_count = 0;  // Of the state transfers that this process has started.
 };
 
 }  // namespace hst::replication

@@ -55,6 +55,8 @@ void Follower::send_vote(Peer& candidate) {
   Vote vote{replica.get_header(), replica.get_promised_term(), replica.get_progress(),
             group_.get_vote_integrity(context_.disk_witness), std::nullopt};
   if (vote.progress.get_rank() > candidate_progress_->get_rank()) {
+    // Entries have been released since the request. Its repetition is refused.
+    if (replica.is_state_needed(*candidate_progress_)) return;
     vote.suffix = replica.make_suffix(*candidate_progress_);
   }
   context_.peers.send_message(candidate, vote);

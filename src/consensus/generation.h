@@ -47,7 +47,7 @@ bool are_members_valid(const std::vector<Member>& members);
 struct Generation {
   Incarnation log;
   std::uint64_t number = 0;       // The first is 1.
-  std::uint64_t begin_index = 0;  // Of its first entry, which is a snapshot.
+  std::uint64_t begin_index = 0;  // Of its first entry, which has kBeginEntryKind.
   std::uint64_t group_version = 0;
   Secret log_secret{};
   std::vector<Member> members;

@@ -59,4 +59,13 @@ std::vector<std::string> Group::list_forced_members() const {
   return names;
 }
 
+std::vector<Peer*> Group::take_state_requests() {
+  std::vector<Peer*> peers;
+  for (std::size_t slot = 0; slot < members_.size(); ++slot) {
+    if (state_requests_[slot]) peers.push_back(members_[slot]);
+  }
+  state_requests_.reset();
+  return peers;
+}
+
 }  // namespace hst::replication

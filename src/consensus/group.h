@@ -20,7 +20,7 @@ class Group {
   std::size_t get_member_count() const { return members_.size(); }
   Peer& get_member(std::size_t slot) const { return *members_[slot]; }
   std::optional<std::size_t> find_slot(const Peer& peer) const;
-  // Empty on a member of the previous generation, which keeps the snapshot until this one is established.
+  // Empty on a member of the previous generation, which keeps the table until this one is established.
   std::optional<std::size_t> get_local_slot() const { return local_slot_; }
   // Never kJoining, which only the leader can tell.
   LogMemberState get_member_state(std::size_t slot) const;
@@ -52,6 +52,10 @@ class Group {
   std::vector<std::string> list_forced_members() const;
   bool is_quorum_forced() const { return forced_slots_.any(); }
 
+  // The member needs a state transfer, which ends with Consensus::finish_transfer().
+  void request_state(std::size_t slot) { state_requests_[slot] = true; }
+  std::vector<Peer*> take_state_requests();
+
   void send_to_other_members(const core::WireMessage auto& message) const {
     for (std::size_t slot = 0; slot < members_.size(); ++slot) {
       if (slot != local_slot_) peers_->send_message(*members_[slot], message);
@@ -65,6 +69,7 @@ class Group {
   std::vector<Peer*> members_;
   std::optional<std::size_t> local_slot_;
   std::bitset<kMaxMemberCount> forced_slots_;
+  std::bitset<kMaxMemberCount> state_requests_;
   bool is_copy_renewed_ = false;
 };
 

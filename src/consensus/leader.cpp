@@ -4,7 +4,7 @@ namespace hst::replication {
 namespace {
 
 // Nothing is sent to a member with this backlog, the default of EndpointConfig::max_uncommitted_bytes. It
-// later gets what it has missed of the generation that is open by then.
+// later gets what it has missed, or a state transfer.
 constexpr std::size_t kMaxMemberBacklogSize = std::size_t{16} << 20;
 // From 200 batches per second on, the commit index needs no message of its own. Only a feed that reads from
 // a follower sees this delay.
@@ -78,13 +78,27 @@ void Leader::run_update(const SyncedState& synced) {
         context_.peers.get_backlog_size(peer) >= kMaxMemberBacklogSize) {
       continue;
     }
-    context_.peers.send_message(peer, replica_.make_append(stream.sent, stream.id));
-    stream.sent = replica_.get_progress();
-    if (replica_.get_commit_index() < replica_.get_end_index())
-      stream.send_time = context_.schedule.get_time();
-    stream.is_probe_due = false;
-    stream.commit_deadline = kNever;
+    if (replica_.is_state_needed(stream.sent)) {
+      group_.request_state(slot);
+    } else {
+      send_append(slot, replica_.make_append(stream.sent, stream.id));
+    }
   }
+}
+
+// The new stream makes the gap reports obsolete that are still on their way.
+void Leader::finish_transfer(std::size_t slot) {
+  restart_stream(slot);
+  send_append(slot, replica_.make_transfer_end(streams_[slot].id));
+}
+
+void Leader::send_append(std::size_t slot, const Append& append) {
+  context_.peers.send_message(group_.get_member(slot), append);
+  Stream& stream = streams_[slot];
+  stream.sent = replica_.get_progress();
+  if (replica_.get_commit_index() < replica_.get_end_index()) stream.send_time = context_.schedule.get_time();
+  stream.is_probe_due = false;
+  stream.commit_deadline = kNever;
 }
 
 void Leader::advance_commit_index() {

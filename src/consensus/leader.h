@@ -32,6 +32,8 @@ class Leader {
   void probe_member(std::size_t slot) { streams_[slot].is_probe_due = true; }
   // Forgets what the member has acknowledged.
   void restart_stream(std::size_t slot);
+  // The member has been sent the last part of a state transfer.
+  void finish_transfer(std::size_t slot);
   // Advances the commit index, and sends what each member lacks.
   void run_update(const SyncedState& synced);
 
@@ -51,6 +53,7 @@ class Leader {
   };
 
   void append_entry(std::uint8_t kind, std::uint64_t position, SharedBytes data);
+  void send_append(std::size_t slot, const Append& append);
   void advance_commit_index();
   bool is_append_due(std::size_t slot);
 

@@ -12,8 +12,9 @@ bool is_append_valid(const Append& append) {
   const Generation& generation = *append.generation;
   return generation.is_valid() && generation.log == append.header.log &&
          generation.number == append.header.generation &&
-         generation.begin_index == append.suffix.first_index && !append.suffix.entries.empty() &&
-         append.suffix.entries.front().kind == kSnapshotEntryKind;
+         generation.begin_index <= append.suffix.first_index && !append.suffix.entries.empty() &&
+         (append.suffix.entries.front().kind == kBeginEntryKind) ==
+             (generation.begin_index == append.suffix.first_index);
 }
 
 }  // namespace

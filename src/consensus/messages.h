@@ -133,11 +133,21 @@ struct Append {
   static constexpr std::uint64_t kRelayed = 0;
   GroupHeader header;
   std::uint64_t stream_id = kRelayed;    // Changes when the leader has to start again with this receiver.
-  std::optional<Generation> generation;  // Set if `suffix` starts with the snapshot.
+  std::optional<Generation> generation;  // Set if it ends a state transfer.
   LogSuffix suffix;
   std::uint64_t commit_index = 0;
   CopyIntegrity integrity = CopyIntegrity::kIntact;
   HST_WIRE_FIELDS(header, stream_id, generation, suffix, commit_index, integrity)
+};
+
+// A part of a TablePass. An Append with the generation follows the last one.
+struct StatePart {
+  static constexpr std::uint8_t kType = 18;
+  Incarnation log;
+  std::uint64_t transfer_id = 0;  // Unique within the sender's process.
+  std::uint64_t number = 0;       // From zero.
+  ByteView data;
+  HST_WIRE_FIELDS(log, transfer_id, number, data)
 };
 
 // The sender has synced the leader's entries before `end_index`.
@@ -215,7 +225,7 @@ struct Proposal {
   HST_WIRE_FIELDS(header, command)
 };
 
-// A quorum of `generation` has synced its snapshot, so no other node is needed for that log.
+// A quorum of `generation` has synced its table and first entry, so no other node is needed for that log.
 struct Redirect {
   static constexpr std::uint8_t kType = 15;
   Generation generation;
@@ -266,10 +276,11 @@ struct ReplicaCountReport {
   HST_WIRE_FIELDS(replica_count)
 };
 
-using Message = std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append,
-                             Acknowledgement, GapReport, Rejection, Poll, PollReply, VoteRequest, Vote,
-                             Proposal, Redirect, SealQuery, SealReply, AccountMessage, SessionQuery,
-                             LocationQuery, LocationReply, DrainReport, DiskReport, ReplicaCountReport>;
+using Message =
+    std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append, Acknowledgement,
+                 GapReport, Rejection, Poll, PollReply, VoteRequest, Vote, Proposal, Redirect, SealQuery,
+                 SealReply, AccountMessage, SessionQuery, LocationQuery, LocationReply, DrainReport,
+                 DiskReport, ReplicaCountReport, StatePart>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

@@ -4,6 +4,7 @@
 #include <deque>
 #include <optional>
 
+#include "consensus/release_queue.h"
 #include "consensus/replica.h"
 #include "consensus/sync_queue.h"
 
@@ -18,16 +19,31 @@ struct SyncedState {
 
 class ReplicaWriter {
  public:
-  ReplicaWriter(storage::GroupStorage& storage, SyncQueue& queue) : storage_(storage), queue_(queue) {}
+  ReplicaWriter(storage::GroupStorage& storage, SyncQueue& queue, ReleaseQueue& releases)
+      : storage_(storage), queue_(queue), releases_(releases) {}
 
-  // The storage has `replica` from an earlier process.
-  void adopt_recovered(Replica& replica);
-  // Writes all unsaved changes in one submission, or none if the queue is full. A new generation replaces the
-  // stored one in that submission, so the disk always has one of the two.
+  // A stored generation before the replica's, with the end of its committed entries.
+  struct EarlierGeneration {
+    storage::GenerationId id;
+    std::uint64_t end_index = 0;
+  };
+
+  // The storage has these from an earlier process.
+  void adopt_recovered(Replica& replica, std::deque<EarlierGeneration> earlier_generations);
+  // Writes all unsaved changes in one submission, or none if the queue is full or needs_pass().
   void write_changes(Replica& replica);
-  // Call it when the replica is replaced by one of a later generation.
-  void forget_synced_state();
-  void release_generation();
+  // Call it before `replica` is replaced by one of a later generation.
+  void end_generation(const Replica& replica);
+  // The replica no longer continues the stored copy, which stays as it is until replace_stored_copy().
+  void require_pass() { needs_pass_ = true; }
+  bool needs_pass() const { return needs_pass_; }
+  // Whether replace_stored_copy() would lose no entry that the chunks still need.
+  bool poll_replaceable(const Replica& replica);
+  // It follows the end of a pass, in the same submission, so the disk always has one of the two copies.
+  void replace_stored_copy(Replica& replica);
+  // A pass in this submission or an earlier one covers the entries before `end_index`.
+  void release_entries(std::uint64_t end_index);
+  void release_generations();
   const SyncedState& poll_synced_state();
 
  private:
@@ -40,7 +56,12 @@ class ReplicaWriter {
 
   storage::GroupStorage& storage_;
   SyncQueue& queue_;
+  ReleaseQueue& releases_;
+  std::deque<EarlierGeneration> earlier_generations_;
   std::optional<storage::GenerationId> stored_id_;
+  std::uint64_t stored_first_index_ = 0;
+  bool needs_pass_ = true;
+  bool has_closed_chunk_ = false;  // For poll_replaceable().
   std::uint64_t marked_commit_index_ = 0;
   std::deque<PendingSync> pending_syncs_;
   SyncedState synced_;

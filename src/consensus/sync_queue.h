@@ -12,7 +12,8 @@ class SyncQueue {
  public:
   explicit SyncQueue(storage::GroupStorage& storage) : storage_(storage) {}
 
-  // While it is false, replicas keep their changes in memory only, where a generation's size bounds them.
+  // While it is false, replicas keep their changes in memory only, and need a pass once they
+  // have released an unsaved entry.
   bool has_capacity() const { return unsynced_size_ < kMaxUnsyncedSize; }
   // Accounts for a change of `size` > 0 bytes that the storage has received, and returns its submission.
   std::uint64_t add_change(std::uint64_t size) {

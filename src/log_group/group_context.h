@@ -7,6 +7,7 @@
 #include "consensus/replica.h"
 #include "consensus/sync_queue.h"
 #include "log_group/node_index.h"
+#include "ownership/state_transfer.h"
 #include "storage/failure_domains.h"
 
 namespace hst::replication {
@@ -29,6 +30,8 @@ struct GroupContext {
   Schedule& schedule = consensus.schedule;
   PeerTable& peers = consensus.peers;
 
+  ReleaseQueue release_queue{storage, schedule};
+  TableDisposer table_disposer{schedule};
   NodeIndex nodes;                           // Of config.nodes.
   storage::FailureDomains domains;           // Likewise.
   std::deque<OwnershipNotice> notices;       // The Endpoint empties it after every input.

@@ -8,23 +8,42 @@
 
 namespace hst::replication {
 
-HeldLog::HeldLog(GroupContext& context, Replica replica, OwnershipTable table)
+HeldLog::HeldLog(GroupContext& context, Replica replica, OwnershipTable table, std::uint64_t recovered_index)
     : context_(context),
       id_(replica.get_generation().log),
       consensus_(std::make_unique<Consensus>(context.consensus, std::move(replica))),
-      writer_(context.storage, context.sync_queue),
+      writer_(context.storage, context.sync_queue, context.release_queue),
+      chunk_feeder_(context.storage.get_chunks()),
       table_(std::move(table)),
-      applied_index_(get_replica().get_begin_index() + 1),
+      checkpoint_writer_(context.storage, context.sync_queue, context.schedule,
+                         context.config.entry_cache_size),
+      state_sender_(context.consensus, context.config.entry_cache_size),
+      recovered_index_(recovered_index),
       owner_monitor_(context, get_generation()) {
   context.has_held_account_rows |= !table_.get_account_rows().empty();
+  if (table_.is_sealed()) handle_seal();
 }
 
-void HeldLog::mark_recovered() {
-  writer_.adopt_recovered(get_mutable_replica());
-  recovered_commit_index_ = get_replica().get_commit_index();
+HeldLog::HeldLog(GroupContext& context, Replica replica, OwnershipTable table)
+    : HeldLog(context, std::move(replica), std::move(table), /*recovered_index=*/0) {}
+
+HeldLog::HeldLog(GroupContext& context, RecoveredCopy copy)
+    : HeldLog(context, std::move(copy.replica), std::move(copy.table), copy.decided_index) {
+  writer_.adopt_recovered(get_mutable_replica(), std::move(copy.earlier_generations));
+  checkpoint_writer_.adopt_recovered(copy.pass_index, copy.pass_size);
 }
 
-void HeldLog::rewrite_entries() { get_mutable_replica().mark_unsaved_from(get_replica().get_begin_index()); }
+Generation HeldLog::make_ended_generation() const {
+  Generation generation = get_generation();
+  generation.history.add_generation(table_.get_header().term_runs);
+  return generation;
+}
+
+// The pass lets the storage drop the entries that are no longer in memory.
+void HeldLog::rewrite_entries() {
+  get_mutable_replica().mark_unsaved_from(get_replica().get_first_index());
+  request_pass();
+}
 
 void HeldLog::force_quorum(const std::vector<std::string>& running_nodes) {
   consensus_->force_quorum(running_nodes);
@@ -179,7 +198,7 @@ void HeldLog::exchange_owner_report(Peer& sender, const Message& message) {
 // Otherwise a node that restarts in a loop would keep all its sealed logs in memory.
 void HeldLog::handle_remote_expiry() {
   has_expired_elsewhere_ = true;
-  if (recovered_commit_index_ > 0) seal_monitor_->handle_query({id_, context_.config.answer_retention});
+  if (recovered_index_ > 0) seal_monitor_->handle_query({id_, context_.config.answer_retention});
 }
 
 SealReply HeldLog::answer_seal_query(const SealQuery& query) {
@@ -204,6 +223,7 @@ void HeldLog::request_generation(const Generation& generation) {
 }
 
 void HeldLog::handle_reconnection(const Peer& peer) {
+  state_sender_.handle_reconnection(peer);
   const std::optional<std::size_t> slot = get_group().find_slot(peer);
   if (!slot) return;
   consensus_->handle_reconnection(*slot);
@@ -213,7 +233,8 @@ void HeldLog::handle_reconnection(const Peer& peer) {
 }
 
 void HeldLog::run_update(bool is_tick) {
-  const bool may_have_connections = table_.has_open_rows() || applied_index_ < get_replica().get_end_index();
+  const bool may_have_connections =
+      table_.has_open_rows() || table_.get_index() < get_replica().get_end_index();
   if (!table_.is_sealed()) owner_monitor_.run_update(get_group(), is_tick, may_have_connections);
   if (is_tick) run_tick();
   if (!get_group().get_local_slot() && departure_timer_.poll_due(context_.schedule)) {
@@ -228,14 +249,25 @@ void HeldLog::run_update(bool is_tick) {
   consensus_->update_role(writer_.poll_synced_state());
   if (find_lost_seal_end_index()) return;  // An append or an acknowledgement could commit a second seal.
   if (Leader* leader = consensus_->find_leader(); leader && leader->can_append()) append_proposals(*leader);
-  writer_.write_changes(get_mutable_replica());
+  write_changes();
   if (seal_monitor_) seal_monitor_->run_update(*consensus_);
   consensus_->send_messages(writer_.poll_synced_state());
+  state_sender_.run_update(table_, *consensus_);
+  if (state_sender_.take_skip()) skipped_generation_ = get_generation().number;
   apply_committed_entries();
+}
+
+void HeldLog::write_changes() {
+  Replica& replica = get_mutable_replica();
+  append_chunk_entries();
+  writer_.write_changes(replica);
+  checkpoint_writer_.run_update(table_, replica, writer_);
+  replica.release_entries(table_.get_index() - 1, context_.config.entry_cache_size);
 }
 
 void HeldLog::run_tick() {
   get_mutable_replica().free_retired_entries();
+  checkpoint_writer_.release_entries(get_replica(), writer_);
   const TimePoint now = context_.schedule.get_time();
   const Group& group = get_group();
   const Leader* leader = consensus_->find_leader();
@@ -335,14 +367,36 @@ void HeldLog::save_committed_entries(const CommitHistory& history) {
 void HeldLog::release_storage(const CommitHistory& history) {
   save_committed_entries(history);
   context_.storage.get_chunks().close_log(id_);
-  writer_.release_generation();
+  writer_.release_generations();
+  context_.storage.release_passes(id_);
+  context_.table_disposer.add_table(std::move(table_));
 }
 
 void HeldLog::install_generation(Replica replica, OwnershipTable table) {
   save_committed_entries(replica.get_generation().history);
-  table_ = std::move(table);
-  context_.has_held_account_rows |= !table_.get_account_rows().empty();
   start_generation(std::move(replica));
+  replace_table(std::move(table));
+}
+
+void HeldLog::install_state(const Append& append, OwnershipTable table) {
+  if (!consensus_->should_install_state(append)) return context_.table_disposer.add_table(std::move(table));
+  CommitHistory history = get_generation().history;
+  history.add_generation(table.get_header().term_runs);
+  get_mutable_replica().advance_commit_index(history, table.get_index());
+  append_chunk_entries();
+  writer_.write_changes(get_mutable_replica());
+  get_mutable_replica().skip_entries(append.suffix.first_index,
+                                     copy_entries_before(append.suffix, table.get_index()));
+  replace_table(std::move(table));
+}
+
+void HeldLog::replace_table(OwnershipTable table) {
+  writer_.require_pass();
+  checkpoint_writer_.abandon_pass();
+  state_sender_.abandon_transfers();
+  context_.table_disposer.add_table(std::exchange(table_, std::move(table)));
+  context_.has_held_account_rows |= !table_.get_account_rows().empty();
+  if (table_.is_sealed()) handle_seal();
   // The entries that this node has skipped may include fences and resumes.
   for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
   if (!is_own()) return;
@@ -352,10 +406,9 @@ void HeldLog::install_generation(Replica replica, OwnershipTable table) {
 void HeldLog::start_generation(Replica replica) {
   const std::vector<std::string> forced_members = get_group().list_forced_members();
   const bool has_new_members = replica.get_generation().members != get_generation().members;
+  writer_.end_generation(get_replica());
   replica.retire_entries(get_mutable_replica());
   consensus_ = std::make_unique<Consensus>(context_.consensus, std::move(replica));
-  applied_index_ = get_replica().get_begin_index() + 1;
-  writer_.forget_synced_state();
   departure_timer_ = {};
   next_members_.reset();
   if (seal_monitor_) {
@@ -374,90 +427,78 @@ void HeldLog::start_generation(Replica replica) {
 }
 
 // It also passes entries that this node will never apply, because it leaves their generation.
-void HeldLog::append_chunk_entries() {
-  const Replica& replica = get_replica();
-  if (table_.is_sealed()) return;
-  for (chunk_end_index_ = std::max(chunk_end_index_, replica.get_begin_index());
-       chunk_end_index_ < replica.get_commit_index(); ++chunk_end_index_) {
-    const storage::EntryView entry = to_storage_entry(replica.get_entry(chunk_end_index_));
-    context_.storage.get_chunks().append_entry({id_, get_generation().number},
-                                               get_generation().get_owner_name(), chunk_end_index_, entry);
-    if (storage::find_seal(entry)) return;
-  }
-}
+void HeldLog::append_chunk_entries() { chunk_feeder_.append_entries(get_replica(), table_.get_header()); }
 
 void HeldLog::apply_committed_entries() {
   append_chunk_entries();
-  if (applied_index_ >= get_replica().get_commit_index()) return;
+  if (table_.get_index() >= get_replica().get_commit_index()) return;
   // The storage learns of the commit before a CloseCommand replaces the replica.
   writer_.write_changes(get_mutable_replica());
-  while (applied_index_ < get_replica().get_commit_index()) {
-    const std::uint64_t index = applied_index_++;
-    const Entry& entry = get_replica().get_entry(index);
-    if (entry.kind == kRecordsEntryKind) {
-      table_.apply_records(index, entry.position, *entry.data);
-      context_.has_held_account_rows |= !table_.get_account_rows().empty();
-    } else if (const std::optional<Command> command = decode_command(*entry.data)) {
-      apply_command(index, *command);
-    }
+  while (table_.get_index() < get_replica().get_commit_index()) {
+    if (const std::optional<Command> command = apply_next_entry()) handle_command(*command);
   }
 }
 
-void HeldLog::apply_command(std::uint64_t index, const Command& command) {
+std::optional<Command> HeldLog::apply_next_entry() {
+  const storage::EntryView entry = to_storage_entry(get_replica().get_entry(table_.get_index()));
+  checkpoint_writer_.handle_entry(entry);
+  state_sender_.handle_entry(entry);
+  std::optional<Command> command = table_.apply_entry(entry);
+  context_.has_held_account_rows |= !table_.get_account_rows().empty();
+  return command;
+}
+
+void HeldLog::handle_command(const Command& command) {
   std::visit(Overloaded{
                  [&](const FenceCommand& fence) {
-                   table_.apply_fence(index, fence);
                    if (Leader* leader = consensus_->find_leader())
                      leader->handle_committed_fence(fence.ownership);
                    notify_endpoint(fence.ownership);
                  },
-                 [&](const ResumeCommand& resume) {
-                   table_.apply_resume(index, resume);
-                   notify_endpoint(resume.ownership);
-                 },
-                 [&](const RetireCommand& retire) {
-                   table_.apply_retire(index, retire);
-                   notify_endpoint(retire.ownership);
-                 },
-                 [&](const SealCommand& seal) { apply_seal(index, seal); },
-                 [&](const ExpireCommand& expire) { table_.apply_expire(expire); },
-                 [](const MarkCommand&) {},
-                 [&](const CloseCommand& close) { apply_close(index, close.next_members); },
-                 [&](const MoveCommand& move) { apply_close(index, move.next_members); },
+                 [&](const ResumeCommand& resume) { notify_endpoint(resume.ownership); },
+                 [&](const RetireCommand& retire) { notify_endpoint(retire.ownership); },
+                 [&](const SealCommand&) { handle_seal(); },
+                 [&](const CloseCommand& close) { handle_close(close.next_members); },
+                 [&](const MoveCommand& move) { handle_close(move.next_members); },
+                 [](const auto&) {},
              },
              command);
 }
 
-void HeldLog::apply_seal(std::uint64_t index, const SealCommand& command) {
-  table_.apply_seal(index, command);
-  seal_entry_ = get_replica().get_entry(index);
+void HeldLog::handle_seal() {
+  const TableSeal& seal = table_.get_header().seal.value();
   next_members_.reset();
-  context_.storage.mark_sealed(id_, index + 1);
-  if (!command.may_lack_entries)
-    context_.storage.save_end_position(id_, get_replica().get_entry(index).position);
+  context_.storage.mark_sealed(id_, seal.end_index);
+  if (!seal.may_lack_entries) context_.storage.save_end_position(id_, table_.get_position());
   context_.schedule.request_tick();
   for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
   if (seal_monitor_) return;
   // The wall clock may have changed since an earlier process stored the seal, so the other holders supply its
   // age.
   seal_monitor_.emplace(context_);
-  if (index < recovered_commit_index_) return;
+  if (seal.end_index <= recovered_index_) return;
   context_.consensus.report_event(
       id_, fmt::format("the log of {} is sealed{}", get_generation().get_owner_name(),
-                       command.may_lack_entries ? ", and may lack committed records" : ""));
+                       seal.may_lack_entries ? ", and may lack committed records" : ""));
 }
 
-void HeldLog::apply_close(std::uint64_t index, const std::vector<Member>& next_members) {
-  ReplicaState state = context_.make_initial_state(
-      get_replica().make_ended_generation().make_successor(next_members, index + 1));
-  std::vector<Entry> entries{{kFirstTerm, table_.get_position(), kSnapshotEntryKind,
-                              share_bytes(table_.encode_snapshot()), get_replica().get_entry(index).time}};
+void HeldLog::handle_close(const std::vector<Member>& next_members) {
+  const std::uint64_t begin_index = table_.get_index();
+  const Entry& close_entry = get_replica().get_entry(begin_index - 1);
+  ReplicaState state =
+      context_.make_initial_state(make_ended_generation().make_successor(next_members, begin_index));
+  std::vector<Entry> entries;
+  entries.push_back(make_begin_entry(table_.get_position(), close_entry.time));
   // Every copy has both entries, so each leader commits the seal before it can append anything.
-  if (table_.is_sealed()) entries.emplace_back(seal_entry_).term = kFirstTerm;
+  if (const std::optional<TableSeal>& seal = table_.get_header().seal) {
+    entries.push_back({kFirstTerm, table_.get_position(), kCommandEntryKind,
+                       share_bytes(encode_command(SealCommand{seal->may_lack_entries})), seal->time});
+  }
   state.accepted_end_index = state.generation.begin_index + entries.size();
   const std::vector<std::string> forced_members = get_group().list_forced_members();
-  const bool is_from_earlier_term = get_replica().get_entry(index).term != get_replica().get_promised_term();
-  start_generation(Replica(std::move(state), std::move(entries)));
+  const bool is_from_earlier_term = close_entry.term != get_replica().get_promised_term();
+  start_generation(Replica(std::move(state), begin_index, std::move(entries)));
+  apply_next_entry();
   if (!is_own()) return;
   consensus_->lead_first_term();
   // Members that were selected before a forced recovery can include lost nodes.

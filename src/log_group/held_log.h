@@ -9,15 +9,18 @@
 #include "log_group/inquiry_timer.h"
 #include "log_group/owner_monitor.h"
 #include "log_group/seal_monitor.h"
-#include "ownership/ownership_table.h"
+#include "ownership/checkpoint_writer.h"
+#include "ownership/chunk_feeder.h"
+#include "ownership/copy_recovery.h"
 #include "ownership/proposal_queue.h"
 
 namespace hst::replication {
 
 class HeldLog {
  public:
-  // `table` is the decoded snapshot of `replica`.
+  // `replica` has the last entry that `table` has applied.
   HeldLog(GroupContext& context, Replica replica, OwnershipTable table);
+  HeldLog(GroupContext& context, RecoveredCopy copy);
 
   Incarnation get_id() const { return id_; }
   const OwnershipTable& get_table() const { return table_; }
@@ -26,6 +29,11 @@ class HeldLog {
   const Group& get_group() const { return consensus_->get_group(); }
   const Replica& get_replica() const { return get_group().get_replica(); }
   const Generation& get_generation() const { return get_group().get_generation(); }
+  // The generation, with its own committed entries added to its history. Requires that it has ended.
+  Generation make_ended_generation() const;
+  const CheckpointWriter& get_checkpoint_writer() const { return checkpoint_writer_; }
+  // Whether this node has sent a member a state without the first entries of the open generation.
+  bool has_member_skipped_entries() const { return skipped_generation_ == get_generation().number; }
   // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
   bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
   // Whether it is sealed, and its accounts cannot leave or its overdue sessions cannot end, because a quorum
@@ -59,11 +67,13 @@ class HeldLog {
     if (is_overdue) overdue_end_time_ = time;
   }
   std::vector<OwnershipKey> take_interrupted_sessions() { return table_.take_interrupted_sessions(); }
-  // The storage has the replica from an earlier process.
-  void mark_recovered();
-  // Replaces the replica by one of a later generation.
+  // Replaces the copy by a transferred one of a later generation.
   void install_generation(Replica replica, OwnershipTable table);
+  // The same within this generation, unless the copy is better. Pass `append` to handle_message() next.
+  void install_state(const Append& append, OwnershipTable table);
+  // For the storage, which wants to free the files with this log's entries or its pass.
   void rewrite_entries();
+  void request_pass() { checkpoint_writer_.request_pass(); }
   // Call it before the log is destroyed, unless the process ends.
   void release_storage(const CommitHistory& history);
   void force_quorum(const std::vector<std::string>& running_nodes);
@@ -93,6 +103,8 @@ class HeldLog {
   void run_update(bool is_tick);
 
  private:
+  HeldLog(GroupContext& context, Replica replica, OwnershipTable table, std::uint64_t recovered_index);
+
   Replica& get_mutable_replica() { return consensus_->get_group().get_replica(); }
   bool is_own() const { return id_ == context_.incarnation; }
   bool is_close_due() const { return next_members_ && context_.schedule.get_time() >= next_move_time_; }
@@ -113,22 +125,27 @@ class HeldLog {
   void seek_leader();
   void append_proposals(Leader& leader);
   void save_committed_entries(const CommitHistory& history);
+  void replace_table(OwnershipTable table);
   void start_generation(Replica replica);
   void append_chunk_entries();
+  void write_changes();
   void apply_committed_entries();
-  void apply_command(std::uint64_t index, const Command& command);
-  void apply_seal(std::uint64_t index, const SealCommand& command);
-  void apply_close(std::uint64_t index, const std::vector<Member>& next_members);
+  std::optional<Command> apply_next_entry();
+  void handle_command(const Command& command);
+  void handle_seal();
+  void handle_close(const std::vector<Member>& next_members);
 
   GroupContext& context_;
   Incarnation id_;
   std::unique_ptr<Consensus> consensus_;
   ReplicaWriter writer_;
+  ChunkFeeder chunk_feeder_;
   OwnershipTable table_;
-  std::uint64_t applied_index_;
-  std::uint64_t chunk_end_index_ = 0;  // The chunk store has got the entries before it.
-  std::uint64_t recovered_commit_index_ = 0;
-  std::uint64_t reported_index_ = 0;  // The synced end index at the last DiskReport.
+  CheckpointWriter checkpoint_writer_;
+  StateSender state_sender_;
+  std::uint64_t skipped_generation_ = 0;
+  const std::uint64_t recovered_index_;  // The end of the decided entries on the disk at the start, or zero.
+  std::uint64_t reported_index_ = 0;     // The synced end index at the last DiskReport.
   OwnerMonitor owner_monitor_;
   std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.
   TimePoint next_move_time_ = TimePoint::min();
@@ -142,7 +159,6 @@ class HeldLog {
   BackoffTimer departure_timer_;
   std::uint64_t requested_generation_ = 0;   // Since the last tick.
   std::optional<SealMonitor> seal_monitor_;  // Set once the log is sealed.
-  Entry seal_entry_;                         // Each later generation repeats it.
 };
 
 }  // namespace hst::replication

@@ -7,7 +7,7 @@
 namespace hst::replication {
 namespace {
 
-// A generation stays in the memory of each member. A change delays the batches of one commit, which is under
+// Repair and retention need closed generations. A change delays the batches of one commit, which is under
 // 0.1% of them at this size and one order per batch.
 constexpr std::uint64_t kMinGenerationSize = std::uint64_t{8} << 20;
 // If even the shortest commit takes kDistantCommitTime, a change at that size would delay too many batches.
@@ -17,14 +17,8 @@ constexpr std::uint64_t kMinDistantGenerationSize = std::uint64_t{32} << 20;
 // A gateway of the venue reaches kMinGenerationSize sooner. An idle log stays below kMinOldGenerationSize.
 constexpr Duration kMaxGenerationAge = std::chrono::seconds{20};
 constexpr std::uint64_t kMinOldGenerationSize = std::uint64_t{64} << 10;
-// Snapshots add at most a third to the bytes written.
-constexpr std::uint64_t kMinGenerationToSnapshotRatio = 4;
-// Each expiry scans the table, and an ownership is kept for up to one interval more than answer_retention.
+// An ownership is kept for up to one interval more than answer_retention.
 constexpr int kExpiriesPerRetention = 4;
-
-std::uint64_t get_snapshot_size(const Replica& replica) {
-  return replica.get_entry(replica.get_begin_index()).data->size();
-}
 
 }  // namespace
 
@@ -69,12 +63,12 @@ void LogOwner::run_update(bool is_tick) {
     return;
   }
   if (has_quorum_) commit_probe_.append_if_due(log->get_replica(), *leader);
-  if (is_tick) append_expiry(*log, *leader);
+  if (is_tick || expiry_step_index_) append_expiry(*log, *leader);
   if (context_.storage.get_chunks().poll_mark(log->get_id(), log->get_replica().get_end_index()))
     leader->append_command(MarkCommand{});
   if (next_members_) {
     close_generation(*leader, *std::exchange(next_members_, std::nullopt));
-  } else if (is_generation_complete(log->get_replica(), *leader)) {
+  } else if (is_generation_complete(*log, *leader)) {
     close_generation(*leader, log->get_generation().members);
   }
 }
@@ -87,13 +81,6 @@ void LogOwner::observe_commits() {
       batches_.advance_committed_position(log->get_table().get_position());
     is_established_ = is_established_ || log->get_replica().is_established();
     commit_probe_.observe_commits(log->get_replica());
-    if (const std::uint64_t size = get_snapshot_size(log->get_replica());
-        size > context_.config.max_snapshot_size && !is_seal_requested_ && !failure_) {
-      failure_ = fmt::format(
-          "the sessions and accounts of this process have {} bytes of state, above max_snapshot_size={}; "
-          "spread them over more nodes",
-          size, context_.config.max_snapshot_size);
-    }
   }
   // A tombstone has replaced the log if the members sealed it more than answer_retention ago.
   is_sealed_ = log ? log->get_table().is_sealed() : registry_.find_group(context_.incarnation) != nullptr;
@@ -177,29 +164,33 @@ void LogOwner::append_expiry(const HeldLog& log, Leader& leader) {
       now + retention >= expiry_marks_.back().due_time + retention / kExpiriesPerRetention) {
     expiry_marks_.push_back({now + retention, log.get_replica().get_commit_index()});
   }
-  if (now < expiry_marks_.front().due_time) return;
-  const std::uint64_t end_index = expiry_marks_.front().end_index;
+  if (now < expiry_marks_.front().due_time || log.get_table().get_index() < expiry_step_index_.value_or(0))
+    return;
+  const std::uint64_t end_index = log.get_table().limit_expiry(expiry_marks_.front().end_index);
   // A fence gives a row a new end_index on the members of every release.
   for (const OwnershipKey& key : unsettled_rows_) {
     const OwnershipRow* row = log.get_table().find_row(key);
     if (row && row->has_ended() && row->end_index < end_index) leader.append_command(FenceCommand{key});
   }
   if (log.get_table().has_ended_rows()) leader.append_command(ExpireCommand{end_index});
-  expiry_marks_.pop_front();
+  if (end_index < expiry_marks_.front().end_index) {
+    expiry_step_index_ = log.get_replica().get_end_index();
+  } else {
+    expiry_step_index_.reset();
+    expiry_marks_.pop_front();
+  }
 }
 
-bool LogOwner::is_generation_complete(const Replica& replica, const Leader& leader) const {
-  const std::uint64_t size = replica.get_size_from(replica.get_begin_index());
-  // A member may write the whole generation in one commit, and the next snapshot can be about as large.
-  const std::uint64_t max_size = context_.config.max_snapshot_size / 6 * 7;
+bool LogOwner::is_generation_complete(const HeldLog& log, const Leader& leader) const {
   const bool is_old = context_.schedule.get_time() >= generation_start_time_ + kMaxGenerationAge;
   const bool is_distant = leader.get_shortest_commit_time() >= kDistantCommitTime;
   const std::uint64_t size_limit = is_old       ? kMinOldGenerationSize
                                    : is_distant ? kMinDistantGenerationSize
                                                 : kMinGenerationSize;
-  return size >= max_size ||
-         size >= std::max(size_limit, kMinGenerationToSnapshotRatio * get_snapshot_size(replica)) ||
-         replica.get_generation().number == obsolete_generation_;
+  // Each generation starts a pass.
+  return log.get_replica().get_total_size() >=
+             std::max(size_limit, log.get_checkpoint_writer().get_interval_size()) ||
+         log.get_generation().number == obsolete_generation_ || log.has_member_skipped_entries();
 }
 
 void LogOwner::close_generation(Leader& leader, std::vector<Member> next_members) {

@@ -76,7 +76,7 @@ class LogOwner {
   bool has_spread_quorum(const Group& group) const;
   bool is_needed_by_another_owner() const;
   void append_expiry(const HeldLog& log, Leader& leader);
-  bool is_generation_complete(const Replica& replica, const Leader& leader) const;
+  bool is_generation_complete(const HeldLog& log, const Leader& leader) const;
   void close_generation(Leader& leader, std::vector<Member> next_members);
   bool has_joined(const HeldLog& log, std::size_t slot) const;
 
@@ -91,6 +91,8 @@ class LogOwner {
   std::uint64_t obsolete_generation_ = 0;            // Retention waits for its end.
   std::vector<Incarnation> joined_members_;          // Those that had synced when the last generation closed.
   std::deque<ExpiryMark> expiry_marks_;
+  // Follows the last ExpireCommand, if that has left rows of the first mark. The next one waits for it.
+  std::optional<std::uint64_t> expiry_step_index_;
   std::vector<OwnershipKey> unsettled_rows_;
   std::uint64_t min_seal_position_ = 0;
   TimePoint generation_start_time_;

@@ -1,6 +1,5 @@
 #include "log_group/log_registry.h"
 
-#include <ranges>
 #include <utility>
 
 namespace hst::replication {
@@ -13,71 +12,56 @@ bool is_expiry_without_loss(const Redirect& redirect) {
 }  // namespace
 
 void LogRegistry::recover_logs() {
-  std::vector<storage::RecoveredGeneration> generations = context_.storage.take_recovered_generations();
-  // The newest generation of each log comes first, and makes the others obsolete.
-  for (storage::RecoveredGeneration& recovered : std::views::reverse(generations)) {
-    if (!recover_generation(recovered)) context_.storage.release_generation(recovered.id);
+  std::map<Incarnation, std::vector<Bytes>> passes = context_.storage.take_recovered_passes();
+  std::map<Incarnation, std::vector<storage::RecoveredGeneration>> generations;
+  for (const auto& [id, pass] : passes) generations[id] = {};
+  for (storage::RecoveredGeneration& recovered : context_.storage.take_recovered_generations()) {
+    bool is_used = true;
+    if (recovered.id.number == Tombstones::kStorageGeneration) {
+      is_used = tombstones_.recover_tombstone(recovered.state);
+    } else if (recovered.id.number == DiskWitness::kStorageGeneration) {
+      is_used = context_.consensus.disk_witness.recover_positions(recovered);
+    } else {
+      generations[recovered.id.log].push_back(std::move(recovered));
+      continue;
+    }
+    if (!is_used) context_.storage.release_generation(recovered.id);
   }
-}
-
-bool LogRegistry::recover_generation(storage::RecoveredGeneration& recovered) {
-  if (recovered.id.number == Tombstones::kStorageGeneration)
-    return tombstones_.recover_tombstone(recovered.state);
-  if (recovered.id.number == DiskWitness::kStorageGeneration)
-    return context_.consensus.disk_witness.recover_positions(recovered);
-  auto decoded = decode_tagged<std::variant<ReplicaState>>(recovered.state);
-  if (!decoded || recovered.entries.empty() || logs_.contains(recovered.id.log)) return false;
-  ReplicaState& state = std::get<ReplicaState>(*decoded);
-  if (!state.generation.is_valid()) return false;
-  if (recovered.begin_index + recovered.entries.size() < state.accepted_end_index) state.accepted_term = 0;
-  const std::optional<std::size_t> slot = state.generation.find_slot(context_.config.node_name);
-  if (slot && context_.storage.get_disk_history().is_damaged_since(state.generation.members[*slot].original))
-    state.integrity = std::max(state.integrity, CopyIntegrity::kPossiblyLost);
-
-  std::vector<Entry> entries;
-  for (auto& [term, position, kind, data, time] : recovered.entries) {
-    // The storage removes the entries of an earlier term only when others overwrite them.
-    if (recovered.begin_index + entries.size() >= state.accepted_end_index && term != state.accepted_term)
-      break;
-    entries.push_back({term, position, kind, share_bytes(std::move(data)), time});
+  for (auto& [id, log_generations] : generations) {
+    if (auto copy = recover_copy(context_.storage, context_.release_queue, id, std::move(log_generations),
+                                 std::exchange(passes[id], {})))
+      logs_.try_emplace(id, context_, std::move(*copy));
   }
-  Replica replica(std::move(state), std::move(entries));
-  replica.advance_commit_index(recovered.commit_index);
-  HeldLog* log = install_replica(std::move(replica));
-  if (log) log->mark_recovered();
-  return log != nullptr;
 }
 
 HeldLog& LogRegistry::create_own_log(Generation first_generation) {
-  const Entry snapshot{kFirstTerm, 0, kSnapshotEntryKind, share_bytes(OwnershipTable().encode_snapshot()),
-                       context_.consensus.file_system.get_time()};
-  HeldLog& log = *install_replica(Replica({.generation = std::move(first_generation)}, {snapshot}));
+  const Entry entry = make_begin_entry(/*position=*/0, context_.consensus.file_system.get_time());
+  OwnershipTable table;
+  table.apply_entry(to_storage_entry(entry));
+  Replica replica({.generation = std::move(first_generation)}, /*first_index=*/0, {entry});
+  HeldLog& log =
+      logs_.try_emplace(context_.incarnation, context_, std::move(replica), std::move(table)).first->second;
+  context_.schedule.request_tick();
   log.get_consensus().lead_first_term();
   return log;
 }
 
-HeldLog* LogRegistry::install_replica(Replica replica) {
-  auto table = OwnershipTable::decode_snapshot(*replica.get_entry(replica.get_begin_index()).data);
-  if (!table) return nullptr;
-  const Incarnation id = replica.get_generation().log;
-  context_.schedule.request_tick();
-  HeldLog* log = find_log(id);
-  if (!log) return &logs_.try_emplace(id, context_, std::move(replica), std::move(*table)).first->second;
-  log->install_generation(std::move(replica), std::move(*table));
-  return log;
-}
-
-HeldLog* LogRegistry::install_snapshot(const Append& append) {
+HeldLog* LogRegistry::install_transfer(const Append& append, OwnershipTable table) {
   const Generation& generation = *append.generation;
   const std::optional<std::size_t> slot = generation.find_slot(context_.config.node_name);
   if (!slot) return nullptr;
   ReplicaState state = context_.make_initial_state(generation);
-  if (!find_log(generation.log) &&
-      tombstones_.may_have_evicted(generation.get_owner_name(), generation.members[*slot].original)) {
+  HeldLog* log = find_log(generation.log);
+  if (!log && tombstones_.may_have_evicted(generation.get_owner_name(), generation.members[*slot].original))
     state.integrity = CopyIntegrity::kPossiblyEvicted;
-  }
-  const LogSuffix snapshot{kFirstTerm, generation.begin_index, {append.suffix.entries.front()}};
-  return install_replica(Replica(std::move(state), copy_suffix(snapshot).entries));
+  Replica replica(std::move(state), append.suffix.first_index,
+                  copy_entries_before(append.suffix, table.get_index()));
+  if (table.get_index() > generation.begin_index + 1) replica.advance_commit_index(table.get_index());
+  context_.schedule.request_tick();
+  if (!log)
+    return &logs_.try_emplace(generation.log, context_, std::move(replica), std::move(table)).first->second;
+  log->install_generation(std::move(replica), std::move(table));
+  return log;
 }
 
 HeldLog* LogRegistry::find_log(Incarnation log) {
@@ -134,6 +118,9 @@ bool LogRegistry::may_have_expired_rows(Incarnation log) const {
 }
 
 void LogRegistry::handle_group_message(Peer& sender, const GroupHeader& header, const Message& message) {
+  const auto* append = std::get_if<Append>(&message);
+  std::optional<OwnershipTable> table =
+      append && append->generation ? state_receiver_.take_table(sender, *append) : std::nullopt;
   HeldLog* log = find_log(header.log);
   if (!log) {
     const Tombstone* tombstone = tombstones_.find_tombstone(header.log);
@@ -142,9 +129,10 @@ void LogRegistry::handle_group_message(Peer& sender, const GroupHeader& header, 
     }
   }
   if (!log || log->get_generation().number < header.generation) {
-    const auto* append = std::get_if<Append>(&message);
-    if (!append || !append->generation) return report_missing_generation(sender, header, message);
-    log = install_snapshot(*append);
+    if (!table) return report_missing_generation(sender, header, message);
+    log = install_transfer(*append, std::move(*table));
+  } else if (table && log->get_generation().number == header.generation) {
+    log->install_state(*append, std::move(*table));
   }
   if (log) log->handle_message(sender, header, message);
 }
@@ -202,6 +190,7 @@ void LogRegistry::retire_log(HeldLog& log, const Redirect& redirect) {
 
 void LogRegistry::handle_reconnection(const Peer& peer) {
   for (auto& [id, log] : logs_) log.handle_reconnection(peer);
+  state_receiver_.handle_reconnection(peer);
   tombstone_sender_.handle_reconnection(peer);
 }
 
@@ -212,13 +201,16 @@ void LogRegistry::run_update(bool is_tick) {
     log.run_update(is_tick);
     if (log.has_expired()) {
       const bool is_complete = !log.get_table().may_lack_entries();
-      retire_log(log, {is_complete ? log.get_replica().make_ended_generation() : log.get_generation(),
+      retire_log(log, {is_complete ? log.make_ended_generation() : log.get_generation(),
                        log.get_table().get_sealed_end_index()});
     } else if (const std::optional<std::uint64_t> end_index = log.find_lost_seal_end_index()) {
       // This copy does not show which of the generation's entries are committed, so the history omits it.
       retire_log(log, {log.get_generation(), end_index});
     }
   }
+  if (is_tick) state_receiver_.run_tick();
+  context_.release_queue.run_update();
+  context_.table_disposer.run_update();
   if (is_tick) update_disk_witness();
 }
 

@@ -36,6 +36,9 @@ class LogRegistry {
   bool may_have_expired_rows(Incarnation log) const;
 
   void handle_group_message(Peer& sender, const GroupHeader& header, const Message& message);
+  void handle_state_part(const Peer& sender, const StatePart& part) {
+    state_receiver_.handle_part(sender, part);
+  }
   void handle_seal_query(Peer& sender, const SealQuery& query);
   void handle_seal_reply(const Peer& sender, const SealReply& reply);
   void handle_redirect(const Peer& sender, const Redirect& redirect);
@@ -52,16 +55,15 @@ class LogRegistry {
   bool has_held_account_rows() const { return context_.has_held_account_rows; }
 
  private:
-  bool recover_generation(storage::RecoveredGeneration& recovered);
-  // Null if the replica's snapshot is invalid.
-  HeldLog* install_replica(Replica replica);
-  HeldLog* install_snapshot(const Append& append);
+  // Null if this node is no member of the generation of `append`.
+  HeldLog* install_transfer(const Append& append, OwnershipTable table);
   void report_missing_generation(Peer& sender, const GroupHeader& header, const Message& message);
   void retire_log(HeldLog& log, const Redirect& redirect);
   void update_disk_witness();
 
   GroupContext& context_;
   std::map<Incarnation, HeldLog> logs_;
+  StateReceiver state_receiver_{context_.schedule, context_.table_disposer};
   Tombstones tombstones_;  // A held log may have an obsolete one, from a generation that it had left.
   TombstoneSender tombstone_sender_{context_, logs_, tombstones_};
 };

@@ -30,6 +30,7 @@ void SealMonitor::handle_reply(std::size_t slot, const SealReply& reply) {
 void SealMonitor::run_update(Consensus& consensus) {
   const Group& group = consensus.get_group();
   const TimePoint now = context_.schedule.get_time();
+  seal_time_ = std::min(seal_time_, now);
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
     if (!is_confirmation_due(group, slot)) continue;
     MemberCopy& copy = copies_[slot];

@@ -9,7 +9,7 @@ namespace hst::replication {
 
 class SealMonitor {
  public:
-  explicit SealMonitor(GroupContext& context) : context_(context), seal_time_(context.schedule.get_time()) {}
+  explicit SealMonitor(GroupContext& context) : context_(context) {}
 
   // Whether the log has been sealed for answer_retention.
   bool has_expired() const { return get_age() >= context_.config.answer_retention; }
@@ -29,11 +29,13 @@ class SealMonitor {
     std::optional<Progress> progress;  // Set from a reply until the relay.
   };
 
-  Duration get_age() const { return context_.schedule.get_time() - seal_time_; }
+  Duration get_age() const {
+    return context_.schedule.get_time() - std::min(seal_time_, context_.schedule.get_time());
+  }
   bool is_confirmation_due(const Group& group, std::size_t slot) const;
 
   GroupContext& context_;
-  TimePoint seal_time_;
+  TimePoint seal_time_ = kNever;  // The first update sets it, because recovery precedes the schedule's start.
   std::array<MemberCopy, kMaxMemberCount> copies_;
 };
 

@@ -31,7 +31,7 @@ void SlowMemberDetector::observe_members(const HeldLog& log, TimePoint now) {
       member.wait_start_time = now;
     }
     // If this node's uplink or the size of its state is the cause, each replacement is as slow, and adds a
-    // snapshot to the load. The timeout therefore doubles with each of them.
+    // state transfer to the load. The timeout therefore doubles with each of them.
     const std::size_t exponent = std::min(hold_down_end_times_.size(), kMaxTimeoutExponent);
     if (now >= member.wait_start_time + member_timeout_ * (2 << exponent))
       hold_down_end_times_[name] = now + kSlowMemberHoldDownTime;

@@ -4,114 +4,68 @@
 
 #include "hst/events.h"
 #include "ownership/account_state.h"
-#include "wire/message_buffer.h"
 
 namespace hst::replication {
 namespace {
 
-struct RowImage {
-  OwnershipKey key;
-  bool is_activated = false;
-  bool is_fenced = false;
-  StreamOffset end_offset;
-  std::uint64_t end_index = 0;
-  std::uint64_t end_position = 0;
-  std::optional<ResumableState::Image> state;
-  std::optional<Successor> successor;
-  HST_WIRE_FIELDS(key, is_activated, is_fenced, end_offset, end_index, end_position, state, successor)
-};
-
-// A snapshot is this header, and then RowImages up to its end.
-struct SnapshotHeader {
-  std::uint64_t position = 0;
-  std::uint64_t horizon = 0;
-  HST_WIRE_FIELDS(position, horizon)
-};
-
-// The sessions are the state of a last, ended row with this key, which an older member accepts and lets
-// expire.
-constexpr OwnershipKey kSessionsKey{};
+// Erasing a row takes about 0.5 us.
+constexpr std::size_t kMaxErasedRowCount = 256;
 
 }  // namespace
 
-std::optional<OwnershipTable> OwnershipTable::decode_snapshot(ByteView snapshot) {
-  core::Reader reader(snapshot);
-  SnapshotHeader header;
-  reader.read(header);
-  OwnershipTable table;
-  table.position_ = header.position;
-  table.horizon_ = header.horizon;
-  ByteView sessions;
-  for (RowImage image; !reader.get_remainder().empty();) {
-    reader.read(image);
-    if (image.key == kSessionsKey && image.state) {
-      sessions = image.state->checkpoint;
-      continue;
-    }
-    OwnershipRow row{image.is_activated,
-                     image.is_fenced,
-                     image.end_offset,
-                     image.end_index,
-                     image.end_position,
-                     image.state ? std::make_unique<ResumableState>(*image.state) : nullptr,
-                     image.successor ? std::make_unique<Successor>(*image.successor) : nullptr};
-    if (row.is_fenced) ++table.fenced_row_count_;
-    if (row.has_ended()) ++table.ended_row_count_;
-    table.index_account(image.key, row);
-    if (!table.rows_.emplace(image.key, std::move(row)).second) return std::nullopt;
+std::optional<Command> OwnershipTable::apply_entry(const storage::EntryView& entry) {
+  const std::uint64_t index = header_.index++;
+  std::vector<CommitHistory::Run>& runs = header_.term_runs;
+  if (entry.kind == kBeginEntryKind) runs.clear();
+  if (runs.empty() || runs.back().term != entry.term) runs.push_back({.term = entry.term});
+  runs.back().end_index = header_.index;
+  if (entry.kind == kRecordsEntryKind) {
+    header_.position = entry.position;
+    apply_records(index, entry.data);
   }
-  if (!reader.is_valid()) return std::nullopt;
-  table.decode_sessions(sessions);
-  return table;
+  std::optional<Command> command =
+      entry.kind == kCommandEntryKind ? decode_command(entry.data) : std::nullopt;
+  if (!command) return std::nullopt;
+  std::visit(Overloaded{
+                 [&](const FenceCommand& fence) { apply_fence(index, fence); },
+                 [&](const ResumeCommand& resume) { apply_resume(index, resume); },
+                 [&](const RetireCommand& retire) { apply_retire(index, retire); },
+                 [&](const ExpireCommand& expire) { apply_expire(expire); },
+                 [&](const SealCommand& seal) {
+                   header_.seal = {header_.index,
+                                   header_.seal ? header_.seal->first_end_index : header_.index,
+                                   seal.may_lack_entries, entry.time};
+                   seal_scan_ = rows_.begin_scan();
+                 },
+                 [](const auto&) {},
+             },
+             *command);
+  return command;
 }
 
-Bytes OwnershipTable::encode_snapshot() const {
-  Bytes snapshot;
-  core::append_values(snapshot, SnapshotHeader{position_, horizon_});
-  for (const auto& [key, row] : rows_) {
-    RowImage image{key, row.is_activated, row.is_fenced, row.end_offset, row.end_index, row.end_position, {},
-                   {}};
-    if (row.state) image.state = row.state->to_image();
-    if (row.successor) image.successor = *row.successor;
-    core::append_values(snapshot, image);
-  }
-  if (const Bytes sessions = encode_sessions(); !sessions.empty()) {
-    core::append_values(snapshot, RowImage{.key = kSessionsKey,
-                                           .end_index = 1,
-                                           .state = ResumableState::Image{.checkpoint = sessions}});
-  }
-  return snapshot;
+void OwnershipTable::restore_row(const OwnershipKey& key, OwnershipRow row) {
+  if (row.is_fenced) ++fenced_row_count_;
+  if (row.has_ended()) ended_rows_.emplace(row.end_index, key);
+  if (row.has_open_session() && (row.has_ended() || is_sealed())) interrupted_sessions_.push_back(key);
+  index_account(key, row);
+  rows_.get_or_add_row(key) = std::move(row);
 }
 
-Bytes OwnershipTable::encode_sessions() const {
-  Bytes output;
-  for (const auto& [key, row] : rows_) {
-    if (!row.session) continue;
-    if (output.empty()) core::append_values(output, position_);
-    core::append_values(output, key, *row.session);
-  }
-  return output;
+void OwnershipTable::erase_row(OwnershipKey key) {
+  OwnershipRow* row = rows_.find_row(key);
+  if (!row) return;
+  if (row->is_fenced) --fenced_row_count_;
+  if (row->has_ended()) ended_rows_.erase({row->end_index, key});
+  remove_state(key, *row);
+  rows_.erase_row(key);
 }
 
-void OwnershipTable::decode_sessions(ByteView input) {
-  core::Reader reader(input);
-  std::uint64_t position = 0;
-  reader.read(position);
-  // An older member copies them into later snapshots unchanged.
-  while (position == position_ && !reader.get_remainder().empty()) {
-    OwnershipKey key;
-    auto session = std::make_unique<SessionRow>();
-    reader.read(key);
-    reader.read(*session);
-    const auto row = rows_.find(key);
-    if (!reader.is_valid() || row == rows_.end()) continue;
-    row->second.session = std::move(session);
-    if (row->second.has_ended()) interrupted_sessions_.push_back(key);
-  }
+void OwnershipTable::erase_some_rows() {
+  for (std::size_t count = 0; count < kMaxErasedRowCount && has_rows(); ++count)
+    erase_row(rows_.get_last_key());
 }
 
-void OwnershipTable::apply_records(std::uint64_t index, std::uint64_t position, ByteView records) {
-  position_ = position;
+void OwnershipTable::apply_records(std::uint64_t index, ByteView records) {
   // A core has about this many cache misses in progress.
   constexpr std::size_t kGroupSize = 16;
   absl::InlinedVector<storage::Record, kGroupSize> group;
@@ -124,8 +78,7 @@ void OwnershipTable::apply_records(std::uint64_t index, std::uint64_t position, 
     }
     // These lookups depend on nothing, so their cache misses overlap.
     for (const storage::Record& record : group) {
-      const auto row = rows_.find(to_key(record));
-      if (row != rows_.end()) __builtin_prefetch(&row->second.state);
+      if (const OwnershipRow* row = find_row(to_key(record))) __builtin_prefetch(&row->state);
     }
     for (const storage::Record& record : group)
       std::visit([&](const auto& alternative) { apply_record(index, alternative); }, record);
@@ -133,7 +86,7 @@ void OwnershipTable::apply_records(std::uint64_t index, std::uint64_t position, 
 }
 
 void OwnershipTable::apply_record(std::uint64_t, const DeliveryRecord& record) {
-  OwnershipRow& row = rows_[{record.connection, record.epoch}];
+  OwnershipRow& row = rows_.get_or_add_row({record.connection, record.epoch});
   row.is_activated = true;
   row.end_offset = record.end_offset;
   if (row.state) row.state->apply_delivery();
@@ -141,9 +94,8 @@ void OwnershipTable::apply_record(std::uint64_t, const DeliveryRecord& record) {
 
 void OwnershipTable::apply_record(std::uint64_t index, const OwnershipRecord& record) {
   const OwnershipKey key{record.connection, record.epoch};
-  if (key == kSessionsKey) return;
   if (const auto* session = std::get_if<SessionRecord>(&record.details)) return apply_session(key, *session);
-  OwnershipRow& row = rows_[key];
+  OwnershipRow& row = rows_.get_or_add_row(key);
   std::visit(Overloaded{
                  [&](const ActivationRecord& activation) {
                    row.is_activated = true;
@@ -172,20 +124,17 @@ void OwnershipTable::apply_end(std::uint64_t index, const OwnershipKey& key, Own
                                const EndRecord& record) {
   // A second resume of its predecessor would ask whether a successor was activated, so its row must stay.
   const bool may_be_successor = row.state && key.epoch > Epoch{1};
-  if (record.retention == EndRecord::Retention::kNothing && !may_be_successor && !row.has_ended()) {
-    rows_.erase(key);
-    return;
-  }
-  if (record.retention != EndRecord::Retention::kState) row.state.reset();
+  if (record.retention == EndRecord::Retention::kNothing && !may_be_successor && !row.has_ended())
+    return erase_row(key);
+  if (record.retention != EndRecord::Retention::kState) remove_state(key, row);
   if (row.has_open_session()) interrupted_sessions_.push_back(key);
-  mark_ended(index, row);
+  mark_ended(index, key, row);
 }
 
 // It follows the other records of its batch, so an EndRecord may have removed the row.
 void OwnershipTable::apply_session(const OwnershipKey& key, const SessionRecord& record) {
-  const auto entry = rows_.find(key);
-  if (entry == rows_.end()) return;
-  OwnershipRow& row = entry->second;
+  if (!find_row(key)) return;
+  OwnershipRow& row = *rows_.find_row(key);
   if (record.kind == SessionRecord::Kind::kEnd || record.account.empty()) {
     // Only a resume needs to know that the session has ended.
     row.session = row.state ? std::make_unique<SessionRow>() : nullptr;
@@ -203,61 +152,78 @@ void OwnershipTable::index_account(const OwnershipKey& key, const OwnershipRow& 
     account_rows_.emplace(decode_account_name(*row.state), key.epoch);
 }
 
-void OwnershipTable::mark_ended(std::uint64_t index, OwnershipRow& row) {
-  if (!row.has_ended()) {
-    ++ended_row_count_;
-    row.end_position = position_;
+void OwnershipTable::remove_state(const OwnershipKey& key, OwnershipRow& row) {
+  if (key.connection == kAccountConnection && row.state)
+    account_rows_.erase({std::string{decode_account_name(*row.state)}, key.epoch});
+  row.state.reset();
+}
+
+void OwnershipTable::mark_ended(std::uint64_t index, const OwnershipKey& key, OwnershipRow& row) {
+  if (row.has_ended()) {
+    ended_rows_.erase({row.end_index, key});
+  } else {
+    row.end_position = header_.position;
   }
   row.end_index = index;
+  ended_rows_.emplace(index, key);
 }
 
 void OwnershipTable::apply_fence(std::uint64_t index, const FenceCommand& command) {
-  OwnershipRow& row = rows_[command.ownership];
+  OwnershipRow& row = rows_.get_or_add_row(command.ownership);
   if (!std::exchange(row.is_fenced, true)) ++fenced_row_count_;
   if (row.has_open_session()) interrupted_sessions_.push_back(command.ownership);
-  mark_ended(index, row);
+  mark_ended(index, command.ownership, row);
 }
 
 void OwnershipTable::apply_resume(std::uint64_t index, const ResumeCommand& command) {
   if (!can_apply_resume(command)) return;
-  OwnershipRow& row = rows_.at(command.ownership);
+  OwnershipRow& row = *rows_.find_row(command.ownership);
   row.successor = std::make_unique<Successor>(command.successor);
-  mark_ended(index, row);
+  mark_ended(index, command.ownership, row);
 }
 
 // The row stays fenced until it expires, because its owner may still have records of it.
 void OwnershipTable::apply_retire(std::uint64_t index, const RetireCommand& command) {
   const OwnershipKey key = make_account_key(command.ownership.epoch);
   if (!has_account_state(key.epoch) || !is_fenced(key)) return;
-  OwnershipRow& row = rows_.at(key);
-  account_rows_.erase({std::string{decode_account_name(*row.state)}, key.epoch});
-  row.state.reset();
-  mark_ended(index, row);
+  OwnershipRow& row = *rows_.find_row(key);
+  remove_state(key, row);
+  mark_ended(index, key, row);
 }
 
-void OwnershipTable::apply_seal(std::uint64_t index, const SealCommand& command) {
-  sealed_end_index_ = index + 1;
-  may_lack_entries_ = command.may_lack_entries;
-  for (const auto& [key, row] : rows_) {
-    if (row.has_open_session()) interrupted_sessions_.push_back(key);
-  }
+bool OwnershipTable::can_expire(const OwnershipKey& key) const {
+  return key.connection != kAccountConnection || !has_account_state(key.epoch);
 }
 
 void OwnershipTable::apply_expire(const ExpireCommand& command) {
-  std::erase_if(rows_, [&](const auto& key_and_row) {
-    const OwnershipRow& row = key_and_row.second;
-    if (!row.has_ended() || row.end_index >= command.end_index) return false;
-    if (key_and_row.first.connection == kAccountConnection && row.state) return false;
-    horizon_ = std::max(horizon_, row.end_position);
-    --ended_row_count_;
-    if (row.is_fenced) --fenced_row_count_;
-    return true;
-  });
+  std::vector<OwnershipKey> keys;
+  for (const auto& [end_index, key] : ended_rows_) {
+    if (end_index >= command.end_index) break;
+    if (can_expire(key)) keys.push_back(key);
+  }
+  for (const OwnershipKey& key : keys) {
+    header_.horizon = std::max(header_.horizon, find_row(key)->end_position);
+    erase_row(key);
+  }
 }
 
-const OwnershipRow* OwnershipTable::find_row(const OwnershipKey& key) const {
-  const auto row = rows_.find(key);
-  return row == rows_.end() ? nullptr : &row->second;
+std::uint64_t OwnershipTable::limit_expiry(std::uint64_t end_index) const {
+  std::size_t count = 0;
+  for (const auto& [row_end_index, key] : ended_rows_) {
+    if (row_end_index >= end_index) break;
+    if (can_expire(key) && ++count == kMaxErasedRowCount) return row_end_index + 1;
+  }
+  return end_index;
+}
+
+std::vector<OwnershipKey> OwnershipTable::take_interrupted_sessions() {
+  if (const std::shared_ptr<RowMap::Scan> scan = std::exchange(seal_scan_, nullptr)) {
+    while (const std::optional<OwnershipKey> key = rows_.advance_scan(*scan)) {
+      const OwnershipRow* row = find_row(*key);
+      if (row && row->has_open_session()) interrupted_sessions_.push_back(*key);
+    }
+  }
+  return std::exchange(interrupted_sessions_, {});
 }
 
 bool OwnershipTable::is_fenced(const OwnershipKey& key) const {
@@ -277,10 +243,10 @@ DeliveryAnswer OwnershipTable::get_answer(const OwnershipKey& key,
   if (!row || !row->is_fenced) {
     if (!is_sealed()) return {DeliveryState::kPending, {}};
     // Only a group of one, on an old disk, ends before a position that its owner has reported.
-    if (may_lack_entries_ || positions.last > position_) return {DeliveryState::kUnknown, {}};
+    if (may_lack_entries() || positions.last > get_position()) return {DeliveryState::kUnknown, {}};
   }
   if (row && row->is_activated) return {DeliveryState::kDelivered, row->end_offset};
-  return {positions.first < horizon_ ? DeliveryState::kUnknown : DeliveryState::kNothing, {}};
+  return {positions.first < header_.horizon ? DeliveryState::kUnknown : DeliveryState::kNothing, {}};
 }
 
 bool OwnershipTable::has_account_state(Epoch epoch) const {
@@ -296,8 +262,8 @@ Epoch OwnershipTable::find_account_epoch(const std::string& account) const {
 
 std::vector<OwnershipKey> OwnershipTable::list_fenced_keys() const {
   std::vector<OwnershipKey> keys;
-  for (const auto& [key, row] : rows_) {
-    if (row.is_fenced) keys.push_back(key);
+  for (const auto& [end_index, key] : ended_rows_) {
+    if (find_row(key)->is_fenced) keys.push_back(key);
   }
   return keys;
 }

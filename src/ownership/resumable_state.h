@@ -8,7 +8,7 @@ namespace hst::replication {
 
 class ResumableState {
  public:
-  // Its form in a snapshot.
+  // Its form in a pass.
   struct Image {
     Secret secret_hash{};
     StreamOffset output_offset;

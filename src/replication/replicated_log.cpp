@@ -36,8 +36,7 @@ ReplicatedLogConfig validate_config(ReplicatedLogConfig config) {
           fmt::format("node_name={} is not in nodes exactly once", config.node_name));
   require(std::min({config.member_timeout, config.seal_timeout, config.answer_retention}) > Duration{},
           "member_timeout, seal_timeout and answer_retention must be positive");
-  require(config.max_snapshot_size > 0 && config.max_snapshot_size <= ReplicatedLogConfig{}.max_snapshot_size,
-          fmt::format("max_snapshot_size={} must be positive and at most 3 GiB", config.max_snapshot_size));
+  require(config.entry_cache_size > 0, "entry_cache_size must be positive");
   return config;
 }
 
@@ -85,8 +84,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     return has_left_groups(context, registry) && accounts.count_dependent_rows() == 0 &&
            owner.is_vote_settled() &&
            (repair_adapter.get_membership(config.node_name) == storage::Membership::kServing ||
-            (!is_disk_needed(context, registry, lag_monitor) && !group_storage.has_pending_release() &&
-             repairer->are_copies_replaced()));
+            (!is_disk_needed(context, registry, lag_monitor) && context.release_queue.is_empty() &&
+             !group_storage.has_pending_release() && repairer->are_copies_replaced()));
   }
 
   void set_nodes(std::vector<LogNode> nodes) {
@@ -225,7 +224,11 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   void serve_rewrite_requests() {
     while (const std::optional<storage::GenerationId> id = group_storage.poll_rewrite_request()) {
       HeldLog* log = registry.find_log(id->log);
-      if (!log || log->get_generation().number != id->number) continue;
+      if (!log) continue;
+      if (log->get_generation().number != id->number) {
+        log->request_pass();
+        continue;
+      }
       // A new generation lets the old records expire, on all members.
       if (id->log == context.incarnation && owner.can_commit()) {
         owner.request_new_generation();
@@ -241,6 +244,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     }
     std::visit(
         Overloaded{
+            [&](const StatePart& part) { registry.handle_state_part(sender, part); },
             [&](const Redirect& redirect) { registry.handle_redirect(sender, redirect); },
             [&](const SealQuery& query) { registry.handle_seal_query(sender, query); },
             [&](const SealReply& reply) { registry.handle_seal_reply(sender, reply); },
@@ -286,7 +290,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   storage::IndexRange get_committed_range(Incarnation id) const override {
     const HeldLog* log = registry.find_log(id);
     if (!log || !log->get_replica().is_established()) return {};
-    return {log->get_replica().get_begin_index(), log->get_replica().get_commit_index()};
+    return {log->get_replica().get_first_index(), log->get_replica().get_commit_index()};
   }
 
   storage::EntryView get_entry(Incarnation id, std::uint64_t index) const override {

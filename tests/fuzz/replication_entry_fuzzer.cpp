@@ -1,5 +1,6 @@
-// The input is used twice: as a snapshot entry, and as the records of an entry.
-#include "ownership/ownership_table.h"
+// The input is used as a snapshot, as a pass and as the records of an entry.
+#include "ownership/snapshot_reader.h"
+#include "ownership/table_pass.h"
 #include "storage/records.h"
 #include "tests/fuzz/round_trip.h"
 
@@ -14,19 +15,23 @@ std::optional<Bytes> transcode_record(ByteView input) {
   return encoding;
 }
 
-// The order of a snapshot's rows may change, but not its size.
-OwnershipTable copy_through_snapshot(const OwnershipTable& table) {
-  const Bytes snapshot = table.encode_snapshot();
-  std::optional<OwnershipTable> copy = OwnershipTable::decode_snapshot(snapshot);
-  HST_CHECK(copy && copy->encode_snapshot().size() == snapshot.size(),
-            "a snapshot with size={} does not restore its table", snapshot.size());
+// The order of a pass's rows may change, but not its size.
+OwnershipTable copy_through_pass(OwnershipTable& table) {
+  const Bytes pass = encode_pass(table);
+  std::optional<OwnershipTable> copy = decode_pass({&pass, 1});
+  HST_CHECK(copy && encode_pass(*copy).size() == pass.size(),
+            "a pass with size={} does not restore its table", pass.size());
   return std::move(*copy);
 }
 
+void check_pass(const Bytes& pass) {
+  if (std::optional<OwnershipTable> table = decode_pass({&pass, 1})) copy_through_pass(*table);
+}
+
 void check_records(ByteView records) {
-  OwnershipTable table;
-  table.apply_records(/*index=*/1, /*position=*/1, records);
-  const OwnershipTable copy = copy_through_snapshot(table);
+  OwnershipTable table({.index = 1});
+  table.apply_entry({.position = 1, .data = records});
+  const OwnershipTable copy = copy_through_pass(table);
   while (const std::optional<storage::Record> record = storage::decode_record(records)) {
     const auto key =
         std::visit([](const auto& value) { return OwnershipKey{value.connection, value.epoch}; }, *record);
@@ -35,7 +40,7 @@ void check_records(ByteView records) {
     const OwnershipRow* actual = copy.find_row(key);
     HST_CHECK(
         actual != nullptr && actual->end_offset == expected->end_offset && !actual->state == !expected->state,
-        "a snapshot changed the row of connection={}", key.connection.get_value());
+        "a pass changed the row of connection={}", key.connection.get_value());
   }
 }
 
@@ -43,7 +48,8 @@ void check_records(ByteView records) {
 
 extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size) {
   const ByteView input(data, size);
-  if (const auto table = OwnershipTable::decode_snapshot(input)) copy_through_snapshot(*table);
+  if (const std::optional<Bytes> pass = convert_snapshot_to_pass(input, /*index=*/1)) check_pass(*pass);
+  check_pass({input.begin(), input.end()});
   core::check_round_trip(input, transcode_record);
   check_records(input);
   return 0;

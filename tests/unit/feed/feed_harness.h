@@ -113,7 +113,7 @@ struct FeedHarness {
   // A snapshot repeats the position of the previous entry.
   void commit_snapshot(const std::string& name, bool is_copied) {
     const Incarnation log = nodes.at(name).get_source().get_incarnation();
-    commit_entry(name, {.position = end_positions[log], .kind = replication::kSnapshotEntryKind}, is_copied);
+    commit_entry(name, {.position = end_positions[log], .kind = replication::kBeginEntryKind}, is_copied);
   }
 
   void commit_entry(const std::string& name, storage::Entry entry, bool is_copied) {

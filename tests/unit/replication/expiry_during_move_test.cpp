@@ -28,8 +28,10 @@ TEST(ExpiryDuringMoveTest, RestartedHolderRetiresAGenerationThatNoOtherMemberHas
   ASSERT_EQ(std::ranges::count_if(group.members, has_moved), 1);
   const std::size_t leader_index = *std::ranges::find_if(group.members, has_moved);
   cluster.restart_node(leader_index);
-  cluster.run_for(20s);
   ASSERT_TRUE(group.holds_table(leader_index));
+  // Its pass has the seal, so it needs no other member for the expiry.
+  cluster.run_for(20s);
+  EXPECT_FALSE(group.holds_table(leader_index));
 
   set_all_isolated(false);
   cluster.set_drain_mark(group.members[1], false);

@@ -13,7 +13,10 @@
 namespace hst::replication_test {
 namespace {
 
-ClusterOptions make_random_options(std::uint64_t seed, bool is_compacted) {
+enum class Variant { kDefault, kCompacted, kSmallCache };
+
+ClusterOptions make_random_options(std::uint64_t seed, Variant variant) {
+  const bool is_compacted = variant == Variant::kCompacted;
   std::mt19937_64 random(seed);
   constexpr std::array<std::size_t, 6> kReplicaCounts{2, 3, 3, 3, 4, 5};
   const std::size_t replica_count = kReplicaCounts[random() % kReplicaCounts.size()];
@@ -23,14 +26,16 @@ ClusterOptions make_random_options(std::uint64_t seed, bool is_compacted) {
           .max_extra_delay = std::array<Duration, 3>{0ms, 5ms, 100ms}[random() % 3],
           .answer_retention = 1h,
           .segment_size = is_compacted ? 16U << 10 : 64U << 10,
-          .uncompacted_size = is_compacted ? 0 : DeliveryLogConfig{}.uncompacted_size};
+          .uncompacted_size = is_compacted ? 0 : DeliveryLogConfig{}.uncompacted_size,
+          .entry_cache_size = variant == Variant::kSmallCache ? std::uint64_t{256} << seed % 5
+                                                              : ClusterOptions{}.entry_cache_size};
 }
 
 // Any node may pause, crash, lose power or be cut off at any time. Only one may lose or roll back its disk,
 // and the controller is on its machine.
 class RandomRun {
  public:
-  RandomRun(std::uint64_t seed, bool is_compacted) : cluster_(make_random_options(seed, is_compacted)) {}
+  RandomRun(std::uint64_t seed, Variant variant) : cluster_(make_random_options(seed, variant)) {}
 
   void inject_faults() {
     ASSERT_TRUE(cluster_.run_until([&] { return cluster_.is_fully_replicated(); }));
@@ -201,7 +206,7 @@ class RandomRun {
   Process* original_ = nullptr;  // Of the clone.
 };
 
-void run_seeds(unsigned long end_seed, bool is_compacted) {
+void run_seeds(unsigned long end_seed, Variant variant) {
   unsigned long first_seed = 0;
   if (const char* seeds = std::getenv("HST_TEST_SEEDS")) {
     ASSERT_EQ(std::sscanf(seeds, "%lu:%lu", &first_seed, &end_seed), 2);
@@ -209,7 +214,7 @@ void run_seeds(unsigned long end_seed, bool is_compacted) {
   std::size_t resumed_count = 0;
   for (std::uint64_t seed = first_seed; seed < end_seed && !testing::Test::HasFailure(); ++seed) {
     SCOPED_TRACE(fmt::format("seed={}", seed));
-    RandomRun run(seed, is_compacted);
+    RandomRun run(seed, variant);
     run.inject_faults();
     if (!testing::Test::HasFailure()) run.check_recovery();
     resumed_count += run.count_resumed_ownerships();
@@ -217,11 +222,14 @@ void run_seeds(unsigned long end_seed, bool is_compacted) {
   EXPECT_GE(resumed_count, (end_seed - first_seed) / 2) << "the workload does not exercise resumes";
 }
 
-TEST(RandomFaultTest, KeepsEveryAcknowledgedOrderAndGivesOneAnswer) {
-  run_seeds(100, /*is_compacted=*/false);
-}
+TEST(RandomFaultTest, KeepsEveryAcknowledgedOrderAndGivesOneAnswer) { run_seeds(100, Variant::kDefault); }
 
-TEST(RandomFaultTest, CompactionLosesNoOrderAndNoResumableState) { run_seeds(25, /*is_compacted=*/true); }
+TEST(RandomFaultTest, CompactionLosesNoOrderAndNoResumableState) { run_seeds(25, Variant::kCompacted); }
+
+// A member keeps 1 to 20 entries, and a row takes several parts, so faults meet passes and transfers.
+TEST(RandomFaultTest, PassesAndTransfersLoseNoOrderAndNoResumableState) {
+  run_seeds(60, Variant::kSmallCache);
+}
 
 }  // namespace
 }  // namespace hst::replication_test

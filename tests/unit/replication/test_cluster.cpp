@@ -112,7 +112,7 @@ void TestCluster::start_process(std::size_t node_index, std::shared_ptr<sim::Mem
                              .replica_count = options_.replica_count,
                              .answer_retention = options_.answer_retention,
                              .resume_timeout = options_.resume_timeout,
-                             .max_snapshot_size = options_.max_snapshot_size,
+                             .entry_cache_size = options_.entry_cache_size,
                              .storage = {.segment_size = options_.segment_size,
                                          .retention_size = options_.retention_size,
                                          .uncompacted_size = options_.uncompacted_size}};

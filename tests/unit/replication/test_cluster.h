@@ -61,7 +61,7 @@ struct ClusterOptions {
   std::uint64_t uncompacted_size = DeliveryLogConfig{}.uncompacted_size;
   std::uint64_t retention_size = DeliveryLogConfig{}.retention_size;
   Duration resume_timeout = ReplicatedLogConfig{}.resume_timeout;
-  std::uint64_t max_snapshot_size = ReplicatedLogConfig{}.max_snapshot_size;
+  std::uint64_t entry_cache_size = ReplicatedLogConfig{}.entry_cache_size;
 };
 
 class TestCluster {

@@ -1,0 +1,70 @@
+#include "ownership/checkpoint_writer.h"
+
+namespace hst::replication {
+namespace {
+
+// Images then add an eighth to the bytes written.
+constexpr std::uint64_t kEntryToImageRatio = 8;
+// A restart reads the entries since the last pass, so the ratio falls for a table of more than 32 MiB.
+constexpr std::uint64_t kMaxIntervalExcess = std::uint64_t{224} << 20;
+
+}  // namespace
+
+void CheckpointWriter::adopt_recovered(std::uint64_t index, std::uint64_t size) {
+  index_ = index;
+  image_size_ = size;
+}
+
+void CheckpointWriter::handle_entry(const storage::EntryView& entry) {
+  later_entry_size_ += get_entry_size(entry.data.size());
+  if (pass_) pass_->append_entry(entry);
+}
+
+std::uint64_t CheckpointWriter::get_interval_size() const {
+  return std::min(kEntryToImageRatio * image_size_, image_size_ + kMaxIntervalExcess);
+}
+
+// The storage keeps an earlier generation until a pass covers it.
+bool CheckpointWriter::is_pass_due(const Replica& replica, const ReplicaWriter& writer) const {
+  return is_requested_ || writer.needs_pass() || index_ <= replica.get_begin_index() ||
+         later_entry_size_ >= std::max(cache_size_, get_interval_size());
+}
+
+void CheckpointWriter::run_update(OwnershipTable& table, Replica& replica, ReplicaWriter& writer) {
+  if (pass_ && pass_->has_overflowed()) {
+    pass_.reset();
+    is_requested_ = true;
+  }
+  // With capacity, the writer has passed every applied entry to the storage, unless it needs this pass.
+  if (!queue_.has_capacity() || (writer.needs_pass() && !writer.poll_replaceable(replica))) return;
+  const Incarnation log = replica.get_generation().log;
+  if (!pass_) {
+    if (!is_pass_due(replica, writer)) return;
+    is_requested_ = false;
+    pass_.emplace(table);
+    storage_.begin_pass(log);
+  } else if (!queue_.is_durable(part_submission_) || !schedule_.poll_deadline(next_part_time_)) {
+    return;
+  }
+  // A member that waits for its pass acknowledges nothing, so no commit of this log is delayed by the size.
+  const ByteView part = pass_->take_part(get_part_size(cache_size_) * (writer.needs_pass() ? 4 : 1));
+  storage_.append_pass_part(log, part);
+  part_submission_ = queue_.add_change(part.size());
+  next_part_time_ = schedule_.get_time() + kPartInterval;
+  if (!pass_->is_finished()) return;
+
+  storage_.end_pass(log);
+  index_ = table.get_index();
+  image_size_ = pass_->get_image_size();
+  later_entry_size_ = 0;
+  pass_.reset();
+  if (writer.needs_pass()) writer.replace_stored_copy(replica);
+  release_entries(replica, writer);
+}
+
+// Recovery needs the entry before `index_` as the replica's first. A rewrite repeats those in memory.
+void CheckpointWriter::release_entries(const Replica& replica, ReplicaWriter& writer) const {
+  if (index_ > 0) writer.release_entries(std::min(index_ - 1, replica.get_first_index()));
+}
+
+}  // namespace hst::replication
