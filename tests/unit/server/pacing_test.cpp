@@ -62,6 +62,21 @@ TEST_F(PacingTest, DueMovesStartInBoundedBatchesWithoutAPause) {
   run_until([&] { return get_gateway(1).server->get_connection_count() == 3 * kBatchSize; });
 }
 
+TEST_F(PacingTest, BusiestAccountsMoveFirst) {
+  start_cluster(2);
+  log_on_to_first_gateway(40);
+  const std::array busy_terminals{&log_on("busiest"), &log_on("busy")};
+  busy_terminals[0]->write_text("a\nb\nc\n");
+  busy_terminals[1]->write_text("a\n");
+  run_for(100ms);
+  get_gateway(0).server->start_drain({.rate = 2});
+  for (const char* account : {"busiest", "busy"}) {
+    run_for(400ms);
+    EXPECT_EQ(get_gateway(1).server->find_sessions(account).size(), 1) << account;
+  }
+  EXPECT_EQ(get_gateway(1).server->get_connection_count(), 2);
+}
+
 TEST_F(PacingTest, SmallDrainEndsWithinAFractionOfASecond) {
   start_cluster(2);
   log_on_to_first_gateway(40);
