@@ -361,8 +361,10 @@ void Connection::receive_packet(const Packet& packet) {
 
 std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableByteView buffer) {
   const TimePoint now = context_.now;
-  stream_deadline_ = is_sending() ? stream_.apply_deadlines(now, get_queue_delay()) : kNever;
-  if (is_sending() && stream_.is_loss_probe_due()) {
+  const bool sends_data = is_sending() || is_flushing();
+  stream_deadline_ = sends_data ? stream_.apply_send_deadlines(now, get_queue_delay()) : kNever;
+  if (is_sending()) stream_deadline_ = std::min(stream_deadline_, stream_.get_acknowledgement_deadline());
+  if (sends_data && stream_.is_loss_probe_due()) {
     write_ping(packet.frames);
     if (readiness_.is_writable_requested() && stream_.get_send_buffer().request_exemption())
       handle_capacity_growth();
@@ -389,7 +391,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     write_loss_reports(packet.frames);
     if (get_queue_delay() > 0s && peer_capabilities_.contains(Capability::kQueueDelay))
       packet.frames.write_tagged(QueueDelayFrame{get_queue_delay()});
-    if (is_sending()) write_stream(packet);
+    if (sends_data) write_stream(packet);
   } else if (datagram_size > 0) {
     datagrams_->write_frames(packet);
   } else {
@@ -403,7 +405,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
 void Connection::write_stream(OutgoingPacket& packet) {
   const SendBuffer& buffer = stream_.get_send_buffer();
   const StreamOffset earlier_sent_offset = buffer.exclude_fin(buffer.get_sent_offset());
-  channel_->add_acknowledgement(context_.now, packet);
+  if (is_sending()) channel_->add_acknowledgement(context_.now, packet);
   stream_.fill_packet(context_.now, packet);
   if (packet.header.segment && !packet.header.segment->allows_late_ack)
     keepalive_.record_request(context_.now);

@@ -81,7 +81,7 @@ class Connection : public HandoffHost {
   // How much of the stream this side may use, as far as the handshake and handoffs are concerned.
   enum class Access : std::uint8_t {
     kNone,      // Not yet connected, or not yet the owner.
-    kFrozen,    // Keeps what arrives, but delivers, acknowledges and sends nothing.
+    kFrozen,    // Keeps what arrives, but delivers and acknowledges nothing. See is_flushing().
     kSendOnly,  // Delivery has stopped.
     kFull,
   };
@@ -90,6 +90,8 @@ class Connection : public HandoffHost {
              bool is_recorded = false);
 
   virtual Access get_access() const = 0;
+  // Whether this side is frozen, but may send the committed bytes that it has written.
+  virtual bool is_flushing() const { return false; }
   // Ends the side's handoffs and returns the cause to report.
   virtual CloseCause handle_end(CloseCause cause) = 0;
   // Requires has_ended().

@@ -70,6 +70,11 @@ Connection::Access ServerConnection::get_access() const {
                     state_);
 }
 
+bool ServerConnection::is_flushing() const {
+  const auto* source = std::get_if<Leaving>(&state_);
+  return source != nullptr && (*source)->is_flushing() && is_activation_committed();
+}
+
 template <typename Alternative>
 Status ServerConnection::apply_input(const auto& input) {
   auto* machine = find_machine<Alternative>();

@@ -93,6 +93,7 @@ class ServerConnection final : public Connection {
   };
 
   Access get_access() const override;
+  bool is_flushing() const override;
   CloseCause handle_end(CloseCause cause) override;
   bool is_close_cause_final() const override;
   void report_closed(Closed closed) override;

@@ -67,6 +67,7 @@ void SourceHandoff::handle_link_failure(const Reason& reason) {
 
 bool SourceHandoff::freeze(ByteView application_state, bool requests_early_vote) {
   if (!apply_trigger(Trigger::kFreeze)) return false;
+  sender_.handle_freeze();
   application_state_.assign(application_state.begin(), application_state.end());
   if (requests_early_vote) early_vote_ = EarlyVote::kRequested;
   return true;

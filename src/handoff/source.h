@@ -45,6 +45,8 @@ class SourceHandoff {
   bool has_aborted() const { return get_state() >= kAborted; }
   bool stops_delivery() const { return get_state() >= kFreezing && !has_aborted(); }
   bool is_frozen() const { return get_state() >= kTransferring && !has_aborted(); }
+  // Whether the source is frozen, but still sends its committed output.
+  bool is_flushing() const { return sender_.is_output_shared() && get_state() < kReleased; }
   // After a commit: how the connection ends here, once no confirmation is outstanding.
   std::optional<CloseCause> get_release_cause() const;
 

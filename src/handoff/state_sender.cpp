@@ -10,6 +10,9 @@ constexpr std::size_t kMaxBulkBacklog = std::size_t{1} << 20;
 // A link carries one backlog in each RTT, so a longer link gets this one for each whole kBulkBacklogInterval.
 constexpr Duration kBulkBacklogInterval = 50ms;
 constexpr Duration kMaxBulkBacklogRtt = 400ms;
+// The target resends this much at once. If more unsent bytes counted as sent, they would wait for a range
+// report.
+constexpr std::size_t kMaxSharedOutputSize = 10 * kBaseDatagramSize;
 
 }  // namespace
 
@@ -20,6 +23,12 @@ void StateSender::copy_ahead() {
   if (!awaited_offset_ && from_client_.is_first_copy_sent() && to_client_.is_first_copy_sent()) {
     awaited_offset_ = peer_.get_bulk_backlog().end;
   }
+}
+
+void StateSender::handle_freeze() {
+  const SendBuffer& output = stream_.get_send_buffer();
+  is_output_shared_ = !output.is_finished() && output.is_within_window() &&
+                      output.get_written_offset() - output.get_sent_offset() <= kMaxSharedOutputSize;
 }
 
 bool StateSender::send_state(const ReadyFrame& consent, const LastBatch& batch, ByteView application_state) {
@@ -41,6 +50,7 @@ bool StateSender::send_state(const ReadyFrame& consent, const LastBatch& batch, 
                          .application_state = application_state};
   stream_.get_receive_buffer().export_state(state);
   stream_.get_send_buffer().export_state(state);
+  if (is_output_shared_) state.sent_offset = state.written_offset;
   peer_.send_message(*link_kind_, StateMessage{state, /*is_provisional=*/!batch.is_committed});
   sent_state_ = batch.is_committed ? SentState::kCommitted : SentState::kProvisional;
   if (link_kind_ == LinkKind::kBulk) awaited_offset_ = peer_.get_bulk_backlog().end;

@@ -14,6 +14,10 @@ class StateSender {
 
   // Before the freeze: keeps the target's copy of large buffers up to date.
   void copy_ahead();
+  // At the freeze: decides is_output_shared().
+  void handle_freeze();
+  // Whether STATE counts all written bytes as sent, so that the frozen source may still send them.
+  bool is_output_shared() const { return is_output_shared_; }
   // After the freeze: returns whether STATE has left and is not provisional. If not, call it again when the
   // backlog shrinks or `batch` commits.
   [[nodiscard]] bool send_state(const ReadyFrame& consent, const LastBatch& batch,
@@ -54,6 +58,7 @@ class StateSender {
   const Stream& stream_;
   std::optional<LinkKind> link_kind_;  // Empty until copying starts.
   SentState sent_state_ = SentState::kNone;
+  bool is_output_shared_ = false;
   Backlog from_client_;
   Backlog to_client_;
   StreamOffset queued_written_offset_;

@@ -45,11 +45,12 @@ class SendBuffer {
   bool is_saved() const { return saved_offset_ == get_end_offset(); }
   // Whether the peer has yet to save an offset that this side may send.
   bool is_awaiting_peer() const { return saved_offset_ < std::min(get_end_offset(), release_limit_); }
+  bool is_within_window() const { return get_written_offset() <= peer_limit_; }
   bool is_complete() const { return is_finished_ && is_saved(); }
 
   // The offsets that were never sent and that the release limit and the peer's window admit.
   OffsetRange get_unsent_range() const {
-    const StreamOffset window_end = get_written_offset() <= peer_limit_ ? get_end_offset() : peer_limit_;
+    const StreamOffset window_end = is_within_window() ? get_end_offset() : peer_limit_;
     return {sent_offset_, std::min(window_end, release_limit_)};
   }
   // The offsets that were sent and are not known to have arrived.

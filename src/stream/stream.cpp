@@ -129,18 +129,23 @@ void Stream::end_reply_delay(TimePoint arrival_time) {
     acknowledgement_deadline_ = std::min(acknowledgement_deadline_, arrival_time + kAckDelay);
 }
 
-TimePoint Stream::apply_deadlines(TimePoint now, Duration queue_delay) {
+TimePoint Stream::apply_send_deadlines(TimePoint now, Duration queue_delay) {
   sender_.set_local_queue_delay(queue_delay);
   sender_.handle_timeout(now - queue_delay, send_buffer_);
+  return std::min(sender_.get_send_time(send_buffer_),
+                  std::min(sender_.get_timeout_deadline(), kNever - queue_delay) + queue_delay);
+}
+
+TimePoint Stream::get_acknowledgement_deadline() const {
   // A new ACK that no scheduled acknowledgement will carry is already late: its bytes were SACKed without it.
   const bool is_ack_overdue =
       acknowledgement_deadline_ == kNever && reported_saved_offset_ != receive_buffer_.get_saved_offset();
-  if (is_ack_overdue || receive_buffer_.needs_window_update()) return kImmediately;
-  return std::min({acknowledgement_deadline_, sender_.get_send_time(send_buffer_),
-                   std::min(sender_.get_timeout_deadline(), kNever - queue_delay) + queue_delay});
+  return is_ack_overdue || receive_buffer_.needs_window_update() ? kImmediately : acknowledgement_deadline_;
 }
 
 void Stream::fill_packet(TimePoint now, OutgoingPacket& packet) {
+  if (!packet.header.acknowledgement)
+    return sender_.fill_packet(now, packet, /*is_reply=*/false, send_buffer_);
   const StreamOffset saved_offset = receive_buffer_.get_saved_offset();
   const bool is_reply = std::exchange(reported_saved_offset_, saved_offset) != saved_offset;
   packet.header.acknowledgement->saved_offset = saved_offset;

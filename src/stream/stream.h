@@ -62,12 +62,14 @@ class Stream {
   OffsetRangeSet apply_fec_symbols(const Packet& packet);
   // No further reply is expected for the segment that arrived at `arrival_time`.
   void end_reply_delay(TimePoint arrival_time);
-  // Applies expired deadlines and returns the next one. If that is not after `now`, fill_packet() has output.
+  // Applies the sender's expired deadlines and returns the next one, from which fill_packet() has output.
   // Timeouts wait for `queue_delay` too, for which the peer's answer may be queued at this side.
-  TimePoint apply_deadlines(TimePoint now, Duration queue_delay);
+  TimePoint apply_send_deadlines(TimePoint now, Duration queue_delay);
+  TimePoint get_acknowledgement_deadline() const;
   // Whether the next packet must carry a PingFrame.
   bool is_loss_probe_due() const { return sender_.is_loss_probe_due(); }
-  // Completes a packet that has an acknowledgement section and all other frames.
+  // Completes a packet that has all other frames. Without an acknowledgement section, it reveals nothing
+  // about the input.
   void fill_packet(TimePoint now, OutgoingPacket& packet);
 
  private:

@@ -43,6 +43,27 @@ TEST(HandoffTest, KeepsTradingWhileTheSourceIsPausedAfterSendingState) {
   testbed.expect_exact_streams(history);
 }
 
+// The target pauses before STATE, so the source stays frozen. The first transmissions of its replies are
+// lost.
+TEST(HandoffTest, FrozenSourceDeliversTheRepliesThatItHasCommitted) {
+  Testbed testbed({.server = {.store = StoreKind::kReplicated, .min_sync_delay = 20ms}, .server_count = 4});
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(1000, 5ms));
+  bool is_frozen = false;
+  testbed.get_observers().on_transition = [&](HostIndex, const TraceRecord& record) {
+    is_frozen |= record.to_state == "transferring";
+  };
+  testbed.start_handoff(history, testbed.target);
+  testbed.wait_until([&] { return is_frozen; });
+  testbed.target.pause_process(2s);
+  testbed.get_network().cut_link(testbed.source.get_index(), testbed.client.get_index(), 50ms);
+  const auto& replies = history.get_stream(Side::kServer);
+  EXPECT_LT(replies.consumed_offset, replies.written_offset);
+  testbed.run_for(300ms);
+  EXPECT_EQ(history.get_attempts().at(0).is_committed, std::nullopt);
+  EXPECT_EQ(replies.consumed_offset, replies.written_offset);
+  testbed.expect_exact_streams(history);
+}
+
 TEST(HandoffTest, AbortsThroughTheClientWhileTheTargetIsPaused) {
   Testbed testbed;
   ConnectionHistory& history = testbed.establish_connection(make_order_workload(200, 100ms));
