@@ -93,6 +93,7 @@ void Controller::reset_link(ClientLink& link) {
     if (term_->publisher.find_node_link(link.get_node_name()) == &link)
       term_->spans.handle_disconnection(link.get_node_name(), timers_.get_time());
     term_->publisher.remove_link(link);
+    term_->link_keys.remove_link(link);
     term_->released_views.cancel_request(link);
     term_->waiting_handles.erase(handle);
     std::erase_if(term_->commands, [&](const QueuedCommand& command) { return command.handle == handle; });
@@ -162,6 +163,10 @@ void Controller::handle_message(ClientLink& link, Message message) {
                  [&](Command& command) { handle_command(link, std::move(command)); },
                  [&](SubmitRequest& submission) { handle_submission(link, std::move(submission.request)); },
                  [&](LookUpRecords& lookup) { term_->publisher.handle_lookup(link, std::move(lookup.keys)); },
+                 [&](const PresentLinkSecret& presentation) {
+                   if (term_->publisher.find_node_link(link.get_node_name()) == &link)
+                     term_->link_keys.add_node(link, presentation.secret);
+                 },
                  [&](HolderReport& report) {
                    if (term_->publisher.find_node_link(link.get_node_name()) == &link)
                      term_->spans.handle_report(link.get_node_name(), std::move(report), timers_.get_time());

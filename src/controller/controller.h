@@ -1,6 +1,7 @@
 // The controller without I/O. docs/internals/controller.md describes it.
 #pragma once
 
+#include "controller/link_key_issuer.h"
 #include "controller/publisher.h"
 #include "controller/released_views.h"
 #include "controller/span_keeper.h"
@@ -64,11 +65,15 @@ class Controller {
   // Everything that ends with a term.
   struct Term {
     Term(const ClusterState& cluster_state, server::TimerQueue& timers)
-        : state(cluster_state), publisher(cluster_state, timers), spans(cluster_state, timers.get_time()) {}
+        : state(cluster_state),
+          publisher(cluster_state, timers),
+          spans(cluster_state, timers.get_time()),
+          link_keys(timers) {}
 
     const ClusterState& state;
     Publisher publisher;
     SpanKeeper spans;
+    LinkKeyIssuer link_keys;
     bool is_active = false;
     std::set<ConnectionHandle> waiting_handles;  // Their subscriptions await a batch.
     bool has_new_input = false;                  // Since the last attempt to start a batch.

@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/link_key_issuer.h"
 #include "controller/record_kinds.h"
 #include "controller/span_records.h"
 #include "support/errors.h"
@@ -36,6 +37,17 @@ ControllerClient::~ControllerClient() {
 
 void ControllerClient::open_link(Link& link) {
   link.channel.emplace(endpoint_, endpoint_.connect(link.target.address, link.target.name));
+}
+
+void ControllerClient::request_link_keys(Endpoint& node_endpoint) {
+  node_endpoint_ = &node_endpoint;
+  present_link_secret();
+}
+
+void ControllerClient::present_link_secret() {
+  if (node_endpoint_ == nullptr || !is_subscribed() || std::exchange(subscription_.has_link_secret, true))
+    return;
+  send_message(PresentLinkSecret{node_endpoint_->set_link_key_issuer(subscription_.link->identity)});
 }
 
 void ControllerClient::close_links() {
@@ -132,6 +144,9 @@ void ControllerClient::handle_message(Link& link, Message message) {
                         [&](const FoundRecords& answer) {
                           if (lookup_callback_) lookup_callback_(answer.records);
                         },
+                        [&](const LinkKeyPage& page) {
+                          if (subscription_.has_link_secret) apply_link_keys(page, *node_endpoint_);
+                        },
                         [&](SpanStatus& status) { span_status_ = std::move(status); },
                         [&](const CommandResult& result) { deliver_result(result); },
                         [](const auto&) { throw_invalid_input("only a client may send this message"); }},
@@ -162,6 +177,7 @@ void ControllerClient::handle_page(RecordPage page) {
   subscription_.link->retry_delay = {};
   for (const Link& link : links_) abort_link_if_revoked(link);
   send_commands();
+  present_link_secret();
   // A read that update_callback_ requests needs a later page.
   const auto callbacks = page.is_verified ? std::exchange(read_callbacks_, {}) : decltype(read_callbacks_){};
   update_callback_(std::move(page.records));

@@ -38,6 +38,9 @@ class ControllerClient {
   void set_address(std::size_t index, const SocketAddress& address) {
     links_.at(index).target.address = address;
   }
+  // For a node: gives `node_endpoint` the keys of its peer links. It must exist as long as this object gets
+  // events.
+  void request_link_keys(Endpoint& node_endpoint);
   // Aborts the links for good.
   void close_links();
 
@@ -79,6 +82,7 @@ class ControllerClient {
     std::uint64_t term = 0;
     bool is_fresh = false;
     bool is_verified = false;
+    bool has_link_secret = false;
     RecordMap received_records;  // Of an incomplete update.
     std::string next_upload_key;
     std::string delay;
@@ -97,11 +101,13 @@ class ControllerClient {
   void handle_message(Link& link, Message message);
   void handle_page(RecordPage page);
   void upload_page(bool omits_shared_records);
+  void present_link_secret();
   void send_commands();
   void set_command_timeout(PendingCommand& pending, Duration timeout);
   void deliver_result(const CommandResult& result);
 
   Endpoint& endpoint_;
+  Endpoint* node_endpoint_ = nullptr;
   server::TimerQueue& timers_;
   Subscribe request_;
   View view_;

@@ -36,6 +36,7 @@ struct nlohmann::adl_serializer<hst::LogRecord> {
 
 namespace hst {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides, revocations)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IssuerSecret, id, secret)
 }  // namespace hst
 
 namespace hst::controller {
@@ -45,9 +46,10 @@ namespace {
 constexpr std::string_view kRequestTypes[] = {"change_directory", "publish_nodes", "register_process",
                                               "rebuild_store", "record_log"};
 constexpr std::string_view kMessageTypes[] = {
-    "subscribe",      "request_page",    "record_page",    "confirm_version",       "command",
-    "announce_term",  "announce_delay",  "command_result", "request_released_view", "released_view",
-    "submit_request", "look_up_records", "found_records",  "holder_report",         "span_status"};
+    "subscribe",           "request_page",    "record_page",    "confirm_version",       "command",
+    "announce_term",       "announce_delay",  "command_result", "request_released_view", "released_view",
+    "submit_request",      "look_up_records", "found_records",  "holder_report",         "span_status",
+    "present_link_secret", "link_key_page"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<Request>);
 static_assert(std::size(kMessageTypes) == std::variant_size_v<Message>);
 
@@ -97,6 +99,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FoundRecords, records)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ConfirmVersion, version, is_saved, affected_number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Command, id, request, confirmation_timeout, needs_every_node,
                                                 awaited_nodes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PresentLinkSecret, secret)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkKeyPage, subject, keys)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AnnounceTerm, term)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AnnounceDelay, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CommandResult, id, error, is_last, override_count,

@@ -5,6 +5,7 @@
 
 #include "controller/requests.h"
 #include "hst/endpoint_config.h"
+#include "hst/link_keys.h"
 #include "hst/span_types.h"
 #include "migration/imported_entries.h"
 
@@ -84,7 +85,18 @@ struct Command {
   std::optional<std::vector<std::string>> awaited_nodes;  // Restricts both.
 };
 
+// From a node, once in each subscription. LinkKeyPages follow, also for the nodes that arrive later.
+struct PresentLinkSecret {
+  IssuerSecret secret;
+};
+
 // --- From a controller
+
+// The arguments of Endpoint::add_link_keys(), in Base64.
+struct LinkKeyPage {
+  std::string subject;
+  std::vector<std::string> keys;
+};
 
 // Sent on each new link, and at each change. A subscription ends with its term.
 struct AnnounceTerm {
@@ -119,9 +131,10 @@ struct CommandResult {
   std::vector<std::string> revoked_nodes;   // Their certificates are revoked, so they confirm nothing.
 };
 
-using Message = std::variant<Subscribe, RequestPage, RecordPage, ConfirmVersion, Command, AnnounceTerm,
-                             AnnounceDelay, CommandResult, RequestReleasedView, ReleasedView, SubmitRequest,
-                             LookUpRecords, FoundRecords, HolderReport, SpanStatus>;
+using Message =
+    std::variant<Subscribe, RequestPage, RecordPage, ConfirmVersion, Command, AnnounceTerm, AnnounceDelay,
+                 CommandResult, RequestReleasedView, ReleasedView, SubmitRequest, LookUpRecords, FoundRecords,
+                 HolderReport, SpanStatus, PresentLinkSecret, LinkKeyPage>;
 
 // Lines exclude the newline. The decoder throws Error.
 std::string encode_request(const Request& request);

@@ -116,6 +116,8 @@ bool NodeProcess::start_server(const ApplicationFactory& factory,
                  std::move(file_system));
   }
   server_.emplace(make_server_config(std::move(directory)), *application_);
+  directory_.get_node_client().get_client().request_link_keys(server_->get_endpoint());
+  directory_.get_node_client().wake_driver();
   bind_sockets();
   loop_.add_batch_callback([this] { server_->run_due_work(); });
   log_info("node started", {{"role", to_string(self_.role)}, {"address", to_string(self_.listen_address)}});

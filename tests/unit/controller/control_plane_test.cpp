@@ -83,6 +83,50 @@ TEST_F(ControlPlaneTest, NodeServesOnlyAfterAFreshRead) {
   EXPECT_TRUE(is_revoked(0, "mallory"));
 }
 
+class LinkKeyIssuerTest : public ControlPlaneTest {
+ protected:
+  void request_keys(std::size_t node) {
+    get_node(node).schedule_task({}, [this, node] {
+      ClientProgram& program = get_node(node).get_program<ClientProgram>();
+      program.get_client().request_link_keys(program.get_endpoint());
+    });
+  }
+  // Returns whether the handshake has used a pre-shared key. These programs then close the link.
+  bool open_link(std::size_t opener, std::size_t acceptor) {
+    const EndpointStatistics& statistics = get_node(acceptor).get_endpoint().get_statistics();
+    const EndpointStatistics earlier = statistics;
+    get_node(opener).schedule_task(
+        {}, [&] { get_node(opener).get_endpoint().open_peer_link(get_node(acceptor).get_target()); });
+    simulation_.run_for(1s);
+    EXPECT_GT(statistics.handshakes_completed, earlier.handshakes_completed);
+    return statistics.pre_shared_keys_accepted > earlier.pre_shared_keys_accepted;
+  }
+};
+
+TEST_F(LinkKeyIssuerTest, KeysOfAllPagesOutlastTheController) {
+  constexpr std::size_t kNodeCount = 300;
+  start_cluster({.node_count = kNodeCount});
+  for (std::size_t node = 0; node < kNodeCount; ++node) request_keys(node);
+  simulation_.run_for(2s);
+  get_controller().kill_process();
+  simulation_.run_for(10s);
+  EXPECT_TRUE(open_link(0, kNodeCount - 1));
+  EXPECT_TRUE(open_link(kNodeCount - 1, 1));
+}
+
+TEST_F(LinkKeyIssuerTest, RestartedNodeUsesCertificatesUntilItHasNewKeys) {
+  start_cluster();
+  for (const std::size_t node : {0, 1, 2}) request_keys(node);
+  simulation_.run_for(1s);
+  get_node(0).crash_process(10ms);
+  simulation_.run_for(1s);
+  EXPECT_FALSE(open_link(1, 0));
+  request_keys(0);
+  simulation_.run_for(1s);
+  EXPECT_TRUE(open_link(2, 0));
+  EXPECT_TRUE(open_link(0, 1));
+}
+
 TEST_F(ControlPlaneTest, CommandSucceedsRightAfterACrashOfTheController) {
   start_cluster();
   get_controller().crash_process(10ms);

@@ -110,9 +110,8 @@ Exchange run_key_exchange(const TlsConfig& client, const TlsConfig& server, cons
                           const std::optional<Secret>& server_secret) {
   const auto client_handshake = create_tls_credentials(client)->create_client_handshake("");
   const auto server_handshake = create_tls_credentials(server)->create_server_handshake();
-  client_handshake->set_key_source([&](ByteView) {
-    return PreSharedKey{{7}, client_secret, {PeerRole::kServer, "member"}};
-  });
+  client_handshake->set_key_source(
+      [&](ByteView) { return PreSharedKey{{7}, client_secret, {PeerRole::kServer, "member"}}; });
   server_handshake->set_key_source([&](ByteView label) {
     EXPECT_THAT(label, testing::ElementsAre(7));
     return server_secret ? std::optional(PreSharedKey{.secret = *server_secret}) : std::nullopt;
@@ -152,9 +151,8 @@ TEST_F(HandshakeTest, ClientWithRevokedKeysOffersNoKeyForAnUnknownCertificate) {
   const auto client_handshake = create_tls_client_handshake(*context, "", revoked_keys);
   const auto server_handshake = create_tls_credentials(server)->create_server_handshake();
   for (Handshake* handshake : {client_handshake.get(), server_handshake.get()})
-    handshake->set_key_source([](ByteView) {
-      return PreSharedKey{{7}, Secret{1}, {PeerRole::kServer, "gateway-0"}};
-    });
+    handshake->set_key_source(
+        [](ByteView) { return PreSharedKey{{7}, Secret{1}, {PeerRole::kServer, "gateway-0"}}; });
   EXPECT_THAT(get_failure(run_exchange(*client_handshake, *server_handshake).client), HasSubstr("revoked"));
 }
 
