@@ -15,7 +15,8 @@ set(layer_of_include/hst/feed_client.h src/feed)
 set(layer_of_include/hst/feed_service.h src/feed)
 set(layer_of_include/hst/hst.h src/c_api)
 
-set(server_library_layers src/support src/server src/metadata src/migration src/controller src/cluster src/xdp src/runtime)
+set(server_library_layers src/support src/server src/metadata src/migration src/controller src/cluster src/xdp src/runtime
+                          src/edge_runtime)
 set(io_headers include/hst/credential_files.h include/hst/event_loop.h src/support/files.h)
 
 # Both paths are relative to SOURCE_DIRECTORY.
@@ -30,7 +31,7 @@ function(check_include source header)
   endif()
   # The benchmark peers use the library's own cipher, so that it cannot decide a comparison.
   if(source MATCHES "^(apps|loadtest|bench)/" AND header MATCHES "^src/" AND NOT header_layer STREQUAL src/support
-     AND NOT header MATCHES "^src/runtime/(node|controller)_command.h$"
+     AND NOT header MATCHES "^src/runtime/(node|controller)_command.h$" AND NOT header MATCHES "^src/edge(_runtime)?/"
      AND NOT "${source_layer} ${header_layer}" STREQUAL "bench/transports src/crypto")
     message(SEND_ERROR " ${source} includes ${header}, but may use only the public API and src/support")
   elseif(source_layer MATCHES "^src/(server|controller)$" AND header IN_LIST io_headers)

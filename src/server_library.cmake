@@ -40,3 +40,11 @@ target_link_libraries(hst_server_shared PUBLIC hst_shared
                               SQLite::SQLite3 Threads::Threads tomlplusplus::tomlplusplus)
 target_link_options(hst_server_shared PRIVATE LINKER:--as-needed
                     LINKER:--version-script=${CMAKE_CURRENT_SOURCE_DIR}/exported_symbols.map)
+
+# Only the hst program has these.
+find_package(Boost 1.81 REQUIRED GLOBAL)
+hst_add_layer(edge hst_client)
+hst_add_layer(edge_runtime hst_edge hst_runtime)
+target_link_libraries(hst_edge_runtime PRIVATE Boost::headers PkgConfig::prometheus)
+# Beast takes longer to compile than the rest of the directory, and rarely changes.
+set_source_files_properties(edge_runtime/websocket.cpp PROPERTIES SKIP_UNITY_BUILD_INCLUSION ON)

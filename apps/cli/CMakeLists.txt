@@ -3,6 +3,7 @@ set_target_properties(hst_program PROPERTIES OUTPUT_NAME hst RUNTIME_OUTPUT_DIRE
 target_link_libraries(hst_program PRIVATE
   hst_cluster_commands
   hst_runtime
+  hst_edge_runtime
   hst_venue
   hst_log
   hst_scenario_node

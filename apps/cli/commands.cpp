@@ -7,6 +7,7 @@
 #include "apps/ctl/ctl_command.h"
 #include "apps/log/log_command.h"
 #include "apps/venue/application.h"
+#include "edge_runtime/edge_command.h"
 #include "loadtest/proxy/proxy_command.h"
 #include "loadtest/report/report.h"
 #include "loadtest/runner/run_command.h"
@@ -26,6 +27,7 @@ std::vector<Command> make_commands() {
   commands.push_back(make_token_command());
   commands.push_back(make_controller_command());
   commands.push_back(make_node_command("node", venue::make_venue_application));
+  commands.push_back(edge::make_edge_command());
   commands.push_back(scenario_node::make_scenario_node_command());
   commands.push_back(make_ctl_command());
   commands.push_back(make_proxy_command());

@@ -13,6 +13,7 @@ namespace hst {
 namespace {
 
 constexpr std::uint64_t kMaxNodesPerRole = 10'000;
+constexpr std::uint64_t kMaxEdgeCount = 200;
 constexpr std::size_t kReplicatedControllerCount = 3;
 
 void check_node_count(std::string_view option, std::optional<std::uint64_t> count) {
@@ -25,6 +26,8 @@ void check_options(const ClusterOptions& options) {
   if (options.directory.empty()) throw_invalid_input("--directory must not be empty");
   check_node_count("--admissions", options.admission_count);
   check_node_count("--gateways", options.gateway_count);
+  if (options.edge_count > kMaxEdgeCount)
+    throw_invalid_input("--edges must be at most {}, found {}", kMaxEdgeCount, *options.edge_count);
   if (!options.application.empty() && !options.program.empty())
     throw_invalid_input("--application and --program exclude each other");
   const std::string application = absl::AsciiStrToLower(options.application);
@@ -80,11 +83,14 @@ void check_earlier_nodes(const ClusterConfig& cluster) {
       cluster.path.string(), directory.string());
 }
 
+bool is_on_default_host(const ClusterConfig& cluster) {
+  return cluster.nodes.front().control_address.ip == parse_address("127.0.0.1:0").ip;
+}
+
 // Added nodes usually get the next higher ports, so the controller takes a lower one.
 std::uint16_t choose_controller_port(const ClusterConfig& cluster, PortReservation& ports) {
   constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
-  const SocketAddress& first_address = cluster.nodes.front().control_address;
-  if (first_address.ip == parse_address("127.0.0.1:0").ip) return ports.reserve_address().port;
+  if (is_on_default_host(cluster)) return ports.reserve_address().port;
   std::set<std::uint16_t> used_ports;
   for (const ClusterNode& node : cluster.nodes) {
     for (const SocketAddress& address :
@@ -133,6 +139,27 @@ ClusterConfig add_controllers(ClusterConfig cluster, const std::vector<ClusterNo
   return cluster;
 }
 
+// Adds edges on the hosts of the nodes, in turn, until there are `count`. Their ports precede the
+// controller's.
+ClusterConfig add_edges(ClusterConfig cluster, std::size_t count, PortReservation& ports) {
+  const std::vector<ClusterNode> neighbors = select_nodes_on_distinct_hosts(cluster.nodes, count);
+  for (std::size_t index = cluster.edges.size(); index < count; ++index) {
+    const std::string host =
+        remove_port(neighbors[index % neighbors.size()].format_address(AddressKind::kPublic));
+    const auto choose_port = [&](int distance) {
+      const int port = choose_controller_port(cluster, ports);
+      if (is_on_default_host(cluster)) return port;
+      return port < cluster.nodes.front().control_address.port ? port - distance : port + distance;
+    };
+    const int distance = 2 * static_cast<int>(index) + 1;
+    cluster = add_cluster_edge(cluster.path,
+                               {.name = fmt::format("edge-{}", index),
+                                .address = fmt::format("{}:{}", host, choose_port(distance)),
+                                .metrics_address = fmt::format("127.0.0.1:{}", choose_port(distance + 1))});
+  }
+  return cluster;
+}
+
 }  // namespace
 
 std::vector<CommandOption> ClusterOptions::bind_options(const std::vector<CommandOption>& other_options) {
@@ -141,6 +168,7 @@ std::vector<CommandOption> ClusterOptions::bind_options(const std::vector<Comman
        Presence::kRequired},
       {"--gateways", &gateway_count, "Number of gateways (default 3)"},
       {"--admissions", &admission_count, "Number of admission nodes (default 1)"},
+      {"--edges", &edge_count, "Number of edges, for TLS and WebSocket (default 1 in a new cluster file)"},
       {"--application", &application, "Gateway application: orders (default) or echo"},
       {"--program", &program, "Your own node program, which calls hst::run_server()"},
       {"--replica-count", &replica_count, "Copies of each node's log (default 3)"},
@@ -156,7 +184,8 @@ ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_nod
     ClusterConfig cluster = load_cluster_file(get_cluster_path());
     check_agreement(*this, cluster);
     check_earlier_nodes(cluster);
-    return cluster.controllers.empty() ? add_controllers(cluster, {cluster.nodes.front()}, ports) : cluster;
+    if (cluster.controllers.empty()) cluster = add_controllers(cluster, {cluster.nodes.front()}, ports);
+    return add_edges(cluster, edge_count.value_or(0), ports);
   }
   std::vector<ClusterNode> nodes;
   for (const auto& [role, count] : {std::pair{NodeRole::kAdmission, admission_count.value_or(1)},
@@ -173,7 +202,8 @@ ClusterConfig ClusterOptions::load_or_create_cluster(const NodeFactory& make_nod
   std::vector<ClusterNode> neighbors = select_nodes_on_distinct_hosts(nodes, kReplicatedControllerCount);
   // Two controllers would tolerate no failure either.
   if (neighbors.size() < kReplicatedControllerCount) neighbors.resize(1);
-  return add_controllers(write_cluster_file(get_cluster_path(), nodes, settings), neighbors, ports);
+  return add_edges(add_controllers(write_cluster_file(get_cluster_path(), nodes, settings), neighbors, ports),
+                   edge_count.value_or(1), ports);
 }
 
 void initialize_cluster(const ClusterConfig& cluster, Duration certificate_validity) {

@@ -14,6 +14,7 @@ struct ClusterOptions {
 
   std::filesystem::path directory;
   std::optional<std::uint64_t> admission_count;
+  std::optional<std::uint64_t> edge_count;
   std::optional<std::uint64_t> gateway_count;
   std::string application;
   std::filesystem::path program;

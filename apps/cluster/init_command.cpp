@@ -89,7 +89,8 @@ Command make_init_command() {
            {"--certificate-validity", &options->certificate_validity, "Validity of new certificates"},
            {"--rotate-certificates", &options->should_rotate_certificates,
             "Replace the node and operator certificates"},
-           {"--rotate-token-key", &options->should_rotate_token_key, "Sign logon tokens with the next key"}}),
+           {"--rotate-token-key", &options->should_rotate_token_key,
+            "Use the next keys for logon and resume tokens"}}),
       .run = [options] { return run_init(*options); }};
 }
 

@@ -159,6 +159,15 @@ void wait_for_cluster(EventLoop& loop, const ClusterConfig& cluster, ClusterProc
   controller.close_connections();
 }
 
+// A cluster whose operator has issued only the nodes' certificates runs without its edges.
+bool has_edge_credentials(const ClusterConfig& cluster, const ClusterEdge& edge) try {
+  load_edge_credentials(cluster, edge.name);
+  return true;
+} catch (const Error& error) {
+  log_warning("an edge is not started", {{"name", edge.name}, {"reason", error.what()}});
+  return false;
+}
+
 int run_up(const UpOptions& options) {
   set_log_source("up");
   PortReservation ports;
@@ -181,6 +190,10 @@ int run_up(const UpOptions& options) {
     } else {
       processes.start_process(node.name, {cluster.settings.program, "--name", node.name});
     }
+  }
+  for (const ClusterEdge& edge : cluster.edges) {
+    if (has_edge_credentials(cluster, edge))
+      processes.start_process(edge.name, {get_program_path(), "edge", "--name", edge.name});
   }
 
   while (!processes.poll_readiness()) {

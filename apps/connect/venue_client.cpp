@@ -40,20 +40,11 @@ VenueClient::VenueClient(EventLoop& loop, const ClusterConfig& cluster, LogonOpt
   get_token_();  // Reports an invalid account or an unreadable file before the first connection.
 }
 
-// The nodes are in random order, and each one's preferred address precedes its others.
 std::vector<ServerAddress> VenueClient::list_servers() {
   if (admission_nodes_.empty()) return logon_options_.servers;
   addresses_.update_nodes(admission_nodes_);
   std::ranges::shuffle(admission_nodes_, std::random_device{});
-  std::vector<ServerAddress> servers;
-  for (const ClusterNode& node : admission_nodes_) {
-    const auto entry = node.named_addresses.find(AddressKind::kPublic);
-    const bool is_numeric = entry == node.named_addresses.end();
-    for (const SocketAddress& address :
-         is_numeric ? std::vector{node.public_address} : entry->second.addresses)
-      servers.push_back({node.name, address});
-  }
-  return servers;
+  return list_public_addresses(admission_nodes_);
 }
 
 Connector VenueClient::start_logon(Connector::EventHandler handler) {

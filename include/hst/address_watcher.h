@@ -4,6 +4,7 @@
 #include <memory>
 #include <vector>
 
+#include "hst/connector.h"
 #include "hst/directory.h"
 
 namespace hst {
@@ -29,5 +30,8 @@ class AddressWatcher {
   const std::shared_ptr<State> state_;
   bool has_thread_ = false;
 };
+
+// Every public address of `nodes`, in their order. A node's preferred address precedes its others.
+std::vector<ServerAddress> list_public_addresses(const std::vector<ClusterNode>& nodes);
 
 }  // namespace hst

@@ -33,6 +33,14 @@ std::shared_ptr<const Credentials> load_terminal_credentials(const ClusterConfig
 // is not the cluster's.
 std::filesystem::path get_etcd_authority_path(const ClusterConfig& cluster);
 std::filesystem::path get_etcd_identity_path(const ClusterConfig& cluster, std::string_view controller_name);
+// An edge's client certificate, with which it logs on for its terminals.
+std::shared_ptr<const Credentials> load_edge_credentials(const ClusterConfig& cluster, std::string_view name);
+// The certificate that an edge shows its terminals unless it has a certificate_file. Its authority is not the
+// cluster's, so that it cannot pass for a node.
+std::filesystem::path get_edge_authority_path(const ClusterConfig& cluster);
+std::filesystem::path get_edge_server_identity_path(const ClusterConfig& cluster, std::string_view name);
+// The first key seals resume tokens. Any of them opens one.
+std::vector<Secret> load_resume_keys(const ClusterConfig& cluster);
 Secret load_status_secret(const ClusterConfig& cluster, std::string_view name);
 // The first key signs logon tokens. A token is valid under any of them.
 std::vector<Secret> load_token_keys(const ClusterConfig& cluster);

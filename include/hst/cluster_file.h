@@ -19,6 +19,22 @@ struct EtcdConfig {
   std::filesystem::path key_file;
 };
 
+// An [[edges]] table. Each address is "HOST:PORT", or empty if the edge has none.
+struct ClusterEdge {
+  std::string name;
+  std::string address;  // Where terminals connect.
+  std::string listen_address;
+  std::string plain_listen_address;
+  std::string metrics_address;
+  // Both are empty for the certificate that "hst init" issues.
+  std::filesystem::path certificate_file;
+  std::filesystem::path key_file;
+  std::filesystem::path client_authority_file;  // For plain_listen_address.
+  std::vector<std::string> allowed_origins;
+  Duration failover_timeout = std::chrono::seconds{1};
+  std::size_t max_connections = 100'000;
+};
+
 // All paths are absolute. In the file they are relative to its directory.
 struct ClusterConfig {
   std::filesystem::path path;
@@ -31,9 +47,11 @@ struct ClusterConfig {
   // Each has a name, a control_address, a listen_address, its data_directory as log_directory, and
   // its etcd_peer_port in peer_address.
   std::vector<ClusterNode> controllers;
+  std::vector<ClusterEdge> edges;
 
   // Throws Error for an unknown `name`.
   const ClusterNode& get_node(std::string_view name) const;
+  const ClusterEdge& get_edge(std::string_view name) const;
   std::vector<ClusterNode> get_nodes(NodeRole role) const;
   bool runs_etcd_members() const { return controllers.size() > 1 && !etcd; }
   // Both throw Error if the file has no such controller.
@@ -54,6 +72,8 @@ ClusterConfig write_cluster_file(const std::filesystem::path& path, const std::v
                                  const std::vector<ClusterNode>& controllers = {});
 // Validates and appends one [[controllers]] table, and returns the new configuration.
 ClusterConfig add_cluster_controller(const std::filesystem::path& path, const ClusterNode& controller);
+// The same for an [[edges]] table, of which it writes the addresses and failover_timeout.
+ClusterConfig add_cluster_edge(const std::filesystem::path& path, const ClusterEdge& edge);
 
 // Like resolve_addresses(), but a name that does not resolve gives a warning and an empty result.
 std::vector<SocketAddress> try_resolve_addresses(const std::string& text);

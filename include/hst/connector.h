@@ -41,6 +41,10 @@ struct LogonOptions {
   Duration attempt_interval = std::chrono::milliseconds{500};
   // No handshake starts later than this.
   Duration retry_timeout = std::chrono::seconds{30};
+  // Only for an edge. Its connection allows a takeover, and `account_callback` runs before Connected is
+  // queued.
+  std::optional<EdgeLogon> edge;
+  std::function<void(const AccountDigest&)> account_callback;
 };
 
 // Only with LogonOptions::is_pipelined: a handshake is complete, and the logon request is written.
@@ -80,6 +84,9 @@ class Connector {
   // Takes over a connection without a logon. `handle` is a result of Endpoint::connect() without events so
   // far.
   Connector(Client& client, ConnectionHandle handle, EventHandler handler);
+  // Takes over another Connector's connection, as in Endpoint::take_over(). The offsets of `options` exclude
+  // the logon messages. After FinalOffsetResolved and resume(), write() continues at the final offset.
+  Connector(Client& client, TakeoverOptions options, std::size_t logon_request_size, EventHandler handler);
   // Aborts the connection unless it has ended.
   ~Connector();
   Connector(const Connector&) = delete;
@@ -102,6 +109,8 @@ class Connector {
   Status finish();
   Status close(const Reason& reason = {});
   Status abort(const Reason& reason = {});
+  // Like abort(), but the session continues for resume_timeout, so that another Connector can take it over.
+  Status detach();
   // Empty while there is no connection.
   std::optional<ConnectionInfo> get_info() const;
 
@@ -110,6 +119,9 @@ class Connector {
   // Sends the written bytes again from the final offset, and receives from the first byte that has not
   // arrived. Resumed or Closed follows. Returns kInvalidState unless can_resume().
   Status resume();
+  // As in Endpoint. After a takeover, the ticket for the next one is available while can_resume().
+  std::optional<TakeoverTicket> make_takeover_ticket() const;
+  std::size_t get_logon_request_size() const { return logon_request_size_; }
 
   // Unique among the Endpoint's handles and Connectors, and constant.
   ConnectionHandle get_id() const { return id_; }

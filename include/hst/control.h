@@ -158,6 +158,7 @@ bool has_complete_log_group(const NodeStatus& status);
 bool is_operator(const PeerIdentity& peer, const ServerSettings& settings = {});
 // An operator or a consumer.
 bool may_read_feed(const PeerIdentity& peer, const ServerSettings& settings);
+bool is_edge(const PeerIdentity& peer, const ServerSettings& settings);
 // Throws Error if a value is out of range.
 void check_move_policy(const MovePolicy& policy);
 

@@ -54,7 +54,30 @@ struct ConnectOptions {
   // Other servers of the cluster. If a log group gives no final offset within 1 s, the client also asks the
   // server that it connected to and these, in turn, for the group's present members.
   std::vector<SocketAddress> lookup_addresses;
+  // With a failover_timeout: the logs record each successor, so that another endpoint can take it over.
+  bool allows_takeover = false;
 };
+
+// What another endpoint needs to take a connection over. It has no packet key, but must stay secret. It
+// remains valid through handoffs and resumes, for answer_retention after the end of the ownership `epoch`.
+struct TakeoverTicket {
+  ConnectionId connection;
+  SocketAddress owner_address;
+  Epoch epoch;
+  std::uint64_t group_version = 0;  // A ticket with the same epoch and version is equivalent.
+  Bytes bytes;
+};
+
+struct TakeoverOptions {
+  ByteView ticket;               // TakeoverTicket::bytes.
+  StreamOffset saved_offset;     // The highest known one. A log that lacks it gives no final offset.
+  StreamOffset consumed_offset;  // A resume receives from here on.
+  Duration failover_timeout{};
+  std::vector<SocketAddress> lookup_addresses;  // As in ConnectOptions, but not empty.
+};
+
+// After a takeover, it replaces the ticket of that takeover, which the resume makes void.
+TakeoverTicket make_takeover_ticket(const ResumeState& state);
 
 struct ConnectionInfo {
   ConnectionId id;  // Zero until the handshake is complete.
@@ -70,11 +93,13 @@ struct ConnectionInfo {
   StreamOffset consumed_offset;
   // Server: the client has a failover_timeout and the store is replicated, so the state must be recorded.
   bool is_resumable = false;
+  bool allows_takeover = false;        // Server: as in ConnectOptions.
   bool is_handshake_deferred = false;  // Client: an overloaded server has told it to wait.
   double loss_rate = 0;                // Over the last few thousand packets, in both directions.
   // The peer's endpoint has the first written byte, even if its application has not consumed it.
   bool has_peer_received_data = false;
-  Duration min_rtt{};  // Unlike smoothed_rtt, it does not grow with a queue.
+  Duration min_rtt{};      // Unlike smoothed_rtt, it does not grow with a queue.
+  Duration request_age{};  // Since the oldest packet that the peer has not answered.
 };
 
 // How EndpointConfig::max_buffered_bytes affects a connection's receive buffer.
@@ -142,6 +167,14 @@ class Endpoint {
   // Continues a failed connection under a new handle: it resends the written bytes from the final offset, and
   // receives from the consumed offset. Connected follows, or Closed and usually a new ResumeState.
   ConnectionHandle resume(const ResumeState& state);
+  // Ends every ownership of another endpoint's connection, and that endpoint's right to resume. Closed
+  // follows, with kOwnerLost if the connection can be resumed, and then FinalOffsetResolved. The ResumeState
+  // has no written bytes. Throws Error if the ticket is malformed.
+  ConnectionHandle take_over(const TakeoverOptions& options);
+  // Empty without a failover_timeout or a log group, and during a resume.
+  std::optional<TakeoverTicket> make_takeover_ticket(ConnectionHandle handle) const;
+  // Gives a client's connection up as after a failure, so that its owner keeps what a resume needs.
+  Status detach(ConnectionHandle handle);
   // With a delivery store, the bytes leave when every record up to the next poll_transmit() is committed.
   WriteResult write(ConnectionHandle handle, ByteView data);
   // Like write(), for a backlog that orders and commits should precede. All such writes of the endpoint share

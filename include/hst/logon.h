@@ -6,9 +6,11 @@
 #pragma once
 
 #include <array>
+#include <optional>
 #include <string_view>
 #include <variant>
 
+#include "hst/address.h"
 #include "hst/types.h"
 
 namespace hst {
@@ -23,15 +25,32 @@ using LogonParameters = std::array<std::uint8_t, 16>;
 // What a client without parameters sends. Every server accepts it; a server of version 0.1 rejects zeros.
 inline constexpr LogonParameters kDefaultLogonParameters{0, 0, 0, 0, 0, 0, 0, 0, 24, 0, 0, 0, 24, 0, 0, 0};
 
+// What an edge adds to its terminal's request. An admission node accepts it only with an edge's certificate.
+struct EdgeLogon {
+  enum class Kind : std::uint8_t {
+    kToken,
+    kVerification,  // The admission node authenticates the token and answers, but starts no session.
+    kAccount,       // The edge has authenticated the terminal, and the token is its account.
+  };
+  Kind kind = Kind::kToken;
+  SocketAddress client_address;
+};
+
+// Tells an edge whether two logons have the same account.
+using AccountDigest = std::array<std::uint8_t, 16>;
+AccountDigest compute_account_digest(std::string_view account);
+
 struct LogonRequest {
   std::string_view token;
   LogonParameters parameters = kDefaultLogonParameters;
+  std::optional<EdgeLogon> edge;
 };
 
 // The first gateway sends the acceptance. The admission node sends a rejection, and then closes the
 // connection with the same text and a ReasonCode.
 struct LogonReply {
   std::string_view rejection_reason;  // Empty if the logon is accepted.
+  AccountDigest account_digest{};     // Zero except in an acceptance for an edge.
 
   bool is_accepted() const { return rejection_reason.empty(); }
 };

@@ -26,6 +26,7 @@ enum class ReasonCode : std::uint16_t {
   kNoTarget = 13,  // No server accepted the connection.
   kNotResumable = 14,
   kConnectionEnded = 15,         // The end of the connection aborted its handoff.
+  kSuperseded = 16,              // A later takeover or resume has taken the connection.
   kFirstApplicationCode = 1000,  // Applications define the values from here on.
 };
 

@@ -211,6 +211,7 @@ class ReplicatedLog final : public ReplicatedStore {
   void locate_log(Incarnation log, std::uint64_t group_version) override;
   bool is_owner_active(Incarnation log, Duration max_age) const override;
   ResumeResult request_resume(const ResumeRequest& request) override;
+  TakeoverResult request_takeover(const TakeoverRequest& request) override;
 
  private:
   class Implementation;

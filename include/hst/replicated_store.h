@@ -111,6 +111,7 @@ struct ResumeMisdirected {};
 // No server will ever grant the request.
 struct ResumeDenied {
   std::string reason;
+  ReasonCode code = ReasonCode::kNotResumable;
 };
 struct ResumeGranted {
   LogPosition predecessor;
@@ -124,6 +125,30 @@ struct ResumeGranted {
   bool has_session_ended = false;  // The client lacks only the last acknowledgement.
 };
 using ResumeResult = std::variant<ResumePending, ResumeMisdirected, ResumeDenied, ResumeGranted>;
+
+// One step of a takeover (docs/internals/protocol.md, "Takeovers").
+struct TakeoverRequest {
+  OwnershipId ownership;
+  Epoch ticket_epoch;           // The highest that the requester's ticket knows.
+  std::uint64_t requester = 0;  // Random. A repeated request has the same.
+};
+
+struct TakeoverResult {
+  enum class Kind : std::uint8_t {
+    kPending,
+    kUnknown,
+    kSuperseded,  // A resume has followed a later takeover.
+    kContinued,   // The other fields name the activated successor.
+    kEnded,       // No ownership follows, and none can.
+    kTakenOver,   // No ownership follows, and only a resume above `epoch` can.
+  };
+  Kind kind = Kind::kPending;
+  Epoch epoch;
+  Incarnation log;
+  std::uint64_t first_position = 0;
+  Secret status_key{};
+  LogGroup group;
+};
 
 using PeerLinkId = StrongInteger<struct PeerLinkIdTag>;
 
@@ -201,6 +226,9 @@ class ReplicatedStore : public DeliveryStore {
   // Fences the predecessor and commits its successor. Of all granted requests for one predecessor, at most
   // one ever has a committed activation. Idempotent.
   virtual ResumeResult request_resume(const ResumeRequest& request) = 0;
+  // Fences the ownership and its possible successor. An OwnershipNotice follows kPending, unless a message is
+  // lost. `request` is authentic. Idempotent.
+  virtual TakeoverResult request_takeover(const TakeoverRequest& request) = 0;
 
   DeliveryAnswer find_delivery(const OwnershipId& ownership, ObservedPositions positions) final {
     return answer_query(ownership, positions, QueryKind::kFence, {});

@@ -20,6 +20,8 @@ namespace hst {
 inline constexpr std::string_view kOperatorName = "operator";
 // And that in the consumer's.
 inline constexpr std::string_view kConsumerName = "consumer";
+// And the alternative name in each edge's.
+inline constexpr std::string_view kEdgeName = "edge";
 
 // The values of the cluster file's [node] table that a Server uses.
 struct ServerSettings {
@@ -39,6 +41,8 @@ struct ServerSettings {
   std::vector<std::string> operators{std::string{kOperatorName}};
   // Those that may only read the feed.
   std::vector<std::string> consumers{std::string{kConsumerName}};
+  // Those that may assert a terminal's address and account.
+  std::vector<std::string> edges{std::string{kEdgeName}};
 };
 
 struct ServerConfig {

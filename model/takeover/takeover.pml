@@ -14,7 +14,7 @@ mtype:variant = { Unmodified,
   MutantIgnoreHandoffTarget,
   MutantIgnoreResumedSuccessor,
   MutantTakeoverWithoutComparison,
-  MutantReuseGeneration,
+  MutantReuseGeneration,  /* EDGE_COUNT=4 OWNERSHIP_COUNT=2 */
   MutantAcceptReplayedToken,
   WitnessChainOfThree,
   WitnessPausedEdgeIsDenied,

@@ -109,6 +109,9 @@ class MonitoredReplicatedStore final : public MonitoredStore<ReplicatedStore> {
   bool is_owner_active(Incarnation log, Duration max_age) const override {
     return store_.is_owner_active(log, max_age);
   }
+  TakeoverResult request_takeover(const TakeoverRequest& request) override {
+    return store_.request_takeover(request);
+  }
   ResumeResult request_resume(const ResumeRequest& request) override {
     return store_.request_resume(request);
   }

@@ -39,7 +39,8 @@ std::string_view to_string(ReasonCode code) {
                               "timeout",
                               "no_target",
                               "not_resumable",
-                              "connection_ended"};
+                              "connection_ended",
+                              "superseded"};
   if (const auto index = static_cast<std::size_t>(code); index < kNames.size()) return kNames[index];
   return code >= ReasonCode::kFirstApplicationCode ? "application" : "unknown";
 }

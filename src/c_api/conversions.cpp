@@ -24,13 +24,13 @@ static_assert(is_sequence(HST_CLOSE_NEVER_ACTIVATED, CloseCause::kCompleted, Clo
                           CloseCause::kOwnerLost, CloseCause::kFenced, CloseCause::kHandedOff,
                           CloseCause::kHandedOffUnconfirmed, CloseCause::kOutcomeUnknown,
                           CloseCause::kNeverActivated));
-static_assert(is_sequence(HST_REASON_CONNECTION_ENDED, ReasonCode::kUnspecified, ReasonCode::kDraining,
+static_assert(is_sequence(HST_REASON_SUPERSEDED, ReasonCode::kUnspecified, ReasonCode::kDraining,
                           ReasonCode::kShuttingDown, ReasonCode::kConnectionLimit, ReasonCode::kBufferLimit,
                           ReasonCode::kOverloaded, ReasonCode::kStorageUnavailable, ReasonCode::kWrongRole,
                           ReasonCode::kUnauthorized, ReasonCode::kProtocolViolation,
                           ReasonCode::kIncompatibleApplication, ReasonCode::kInvalidState,
                           ReasonCode::kTimeout, ReasonCode::kNoTarget, ReasonCode::kNotResumable,
-                          ReasonCode::kConnectionEnded));
+                          ReasonCode::kConnectionEnded, ReasonCode::kSuperseded));
 static_assert(ReasonCode{HST_REASON_FIRST_APPLICATION_CODE} == ReasonCode::kFirstApplicationCode);
 static_assert(HST_LOGON_PARAMETERS_SIZE == sizeof(LogonParameters));
 

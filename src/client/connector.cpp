@@ -9,6 +9,15 @@
 #include "hst/client.h"
 
 namespace hst {
+namespace {
+
+TakeoverOptions add_logon_sizes(TakeoverOptions options, std::size_t logon_request_size) {
+  options.saved_offset += logon_request_size;
+  options.consumed_offset += kLogonHeaderSize;
+  return options;
+}
+
+}  // namespace
 
 Connector::Connector(Client& client, ConnectionHandle handle, EventHandler handler)
     : client_(client),
@@ -18,6 +27,14 @@ Connector::Connector(Client& client, ConnectionHandle handle, EventHandler handl
       phase_(Phase::kOpen),
       is_resume_allowed_(true) {
   client_.add_route(handle, *this);
+}
+
+Connector::Connector(Client& client, TakeoverOptions options, std::size_t logon_request_size,
+                     EventHandler handler)
+    : Connector(client,
+                client.get_endpoint().take_over(add_logon_sizes(std::move(options), logon_request_size)),
+                std::move(handler)) {
+  logon_request_size_ = static_cast<std::uint16_t>(logon_request_size);
 }
 
 Connector::~Connector() {
@@ -93,6 +110,12 @@ Status Connector::abort(const Reason& reason) {
   if (logon_) end_logon(closed);
   end_without_stream(closed);
   return Status::kOk;
+}
+
+Status Connector::detach() {
+  if (awaits_stream()) return abort();
+  is_resume_allowed_ = false;
+  return get_endpoint().detach(handle_);
 }
 
 std::optional<ConnectionInfo> Connector::get_info() const {

@@ -24,6 +24,11 @@ Status Connector::resume() {
   return Status::kOk;
 }
 
+std::optional<TakeoverTicket> Connector::make_takeover_ticket() const {
+  if (can_resume()) return hst::make_takeover_ticket(*outage_->resume_state);
+  return get_endpoint().make_takeover_ticket(handle_);
+}
+
 LoggedOffsets Connector::get_logged_offsets() const {
   if (!has_stream()) return outage_ ? outage_->offsets : LoggedOffsets{};
   const ConnectionInfo info = get_endpoint().get_info(handle_).value();

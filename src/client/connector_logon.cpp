@@ -45,7 +45,8 @@ Connector::Connector(Client& client, LogonOptions options, TimePoint now, EventH
   validate_logon_options(options);
   if (!options.first_server_index) options.first_server_index = generate_random_index();
   server_index_ = static_cast<std::uint32_t>(*options.first_server_index % options.servers.size());
-  ConnectOptions connect_options{options.failover_timeout};
+  ConnectOptions connect_options{.failover_timeout = options.failover_timeout,
+                                 .allows_takeover = options.edge.has_value()};
   for (const ServerAddress& server : options.servers)
     connect_options.lookup_addresses.push_back(server.address);
   const auto start_handshake = [this, connect_options](const ServerAddress& server) {
@@ -60,8 +61,9 @@ Connector::Connector(Client& client, LogonOptions options, TimePoint now, EventH
   };
   logon_ = std::make_unique<core::PendingLogon>(
       core::PendingLogon{.attempts = {options, now, {start_handshake, abandon_connection, is_deferred}},
-                         .is_pipelined = options.is_pipelined});
-  append_logon_request(logon_->request, {options.token, options.parameters});
+                         .is_pipelined = options.is_pipelined,
+                         .account_callback = options.account_callback});
+  append_logon_request(logon_->request, {options.token, options.parameters, options.edge});
   logon_request_size_ = static_cast<std::uint16_t>(logon_->request.size());
   logon_->attempts.start_due_attempt(now);
   client_.set_timer(*this, logon_->attempts.get_deadline());
@@ -115,6 +117,7 @@ std::size_t Connector::read_logon_reply(ByteView input) {
   if (!reply->is_accepted()) {
     logon_->rejection_reason = reply->rejection_reason;  // The server's close follows, with the ReasonCode.
   } else {
+    if (logon_->account_callback) logon_->account_callback(reply->account_digest);
     logon_.reset();
     is_resume_allowed_ = true;
     emit_event(Connected{});

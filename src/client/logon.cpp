@@ -3,12 +3,21 @@
 #include <bit>
 #include <cstring>
 
+#include "crypto/key_schedule.h"
+
 namespace hst {
 namespace {
 
 constexpr std::uint16_t kLogonVersion = 1;
 
-enum class LogonType : std::uint16_t { kRequest = 1, kReply };
+enum class LogonType : std::uint16_t { kRequest = 1, kReply, kEdgeRequest = 0x100 };
+
+// Precedes the token in a kEdgeRequest.
+struct EdgePrefix {
+  SocketAddress client_address;
+  std::uint16_t kind = 0;
+};
+static_assert(sizeof(EdgePrefix) == 20);
 
 struct LogonHeader {
   std::uint32_t size = 0;
@@ -40,8 +49,9 @@ ParsedLogon<Message> parse_logon(ByteView input, const LogonFormat& format, auto
   if (header.version != kLogonVersion) {
     return {MalformedMessage{"the message header is not venue protocol version 1"}};
   }
-  if (header.type != format.type) return {MalformedMessage{format.type_error}};
-  if (header.size < kLogonHeaderSize)
+  const bool is_from_edge = header.type == LogonType::kEdgeRequest && format.type == LogonType::kRequest;
+  if (header.type != format.type && !is_from_edge) return {MalformedMessage{format.type_error}};
+  if (header.size < kLogonHeaderSize + (is_from_edge ? sizeof(EdgePrefix) : 0))
     return {MalformedMessage{"the message size is less than the header size"}};
   if (header.size > format.max_size) return {MalformedMessage{format.size_error}};
   if (input.size() < header.size) return {IncompleteMessage{}};
@@ -55,25 +65,43 @@ void append_logon(Bytes& output, LogonHeader header, std::string_view body) {
   output.insert(output.end(), body.begin(), body.end());
 }
 
+decltype(ParsedLogon<LogonRequest>::message) create_request(const LogonHeader& header,
+                                                            std::string_view body) {
+  if (header.type == LogonType::kRequest) return LogonRequest{body, header.parameters};
+  EdgePrefix prefix;
+  std::memcpy(static_cast<void*>(&prefix), body.data(), sizeof prefix);
+  if (prefix.kind > static_cast<std::uint16_t>(EdgeLogon::Kind::kAccount))
+    return MalformedMessage{"the edge's logon request has an unknown kind"};
+  return LogonRequest{body.substr(sizeof prefix), header.parameters,
+                      EdgeLogon{static_cast<EdgeLogon::Kind>(prefix.kind), prefix.client_address}};
+}
+
 }  // namespace
 
+AccountDigest compute_account_digest(std::string_view account) { return compute_mac({}, to_bytes(account)); }
+
 ParsedLogon<LogonRequest> parse_logon_request(ByteView input) {
-  return parse_logon<LogonRequest>(
-      input, kRequestFormat,
-      [](const LogonHeader& header, std::string_view body) { return LogonRequest{body, header.parameters}; });
+  return parse_logon<LogonRequest>(input, kRequestFormat, create_request);
 }
 
 ParsedLogon<LogonReply> parse_logon_reply(ByteView input) {
-  return parse_logon<LogonReply>(input, kReplyFormat,
-                                 [](const LogonHeader&, std::string_view body) { return LogonReply{body}; });
+  return parse_logon<LogonReply>(input, kReplyFormat, [](const LogonHeader& header, std::string_view body) {
+    return LogonReply{body, header.parameters};
+  });
 }
 
 void append_logon_request(Bytes& output, const LogonRequest& request) {
-  append_logon(output, {.type = LogonType::kRequest, .parameters = request.parameters}, request.token);
+  if (!request.edge)
+    return append_logon(output, {.type = LogonType::kRequest, .parameters = request.parameters},
+                        request.token);
+  const auto prefix = std::bit_cast<std::array<char, sizeof(EdgePrefix)>>(
+      EdgePrefix{request.edge->client_address, static_cast<std::uint16_t>(request.edge->kind)});
+  append_logon(output, {.type = LogonType::kEdgeRequest, .parameters = request.parameters},
+               std::string(prefix.begin(), prefix.end()).append(request.token));
 }
 
 void append_logon_reply(Bytes& output, const LogonReply& reply) {
-  append_logon(output, {.type = LogonType::kReply},
+  append_logon(output, {.type = LogonType::kReply, .parameters = reply.account_digest},
                reply.rejection_reason.substr(0, kMaxLogonReplySize - kLogonHeaderSize));
 }
 

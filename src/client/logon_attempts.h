@@ -68,6 +68,7 @@ struct PendingLogon {
   LogonAttempts attempts;
   Bytes request;
   bool is_pipelined = false;
+  std::function<void(const AccountDigest&)> account_callback;
   // Both are the selected attempt's. The reply is copied, because it may exceed receive_buffer_size.
   Bytes reply;
   std::string rejection_reason;

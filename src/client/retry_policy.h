@@ -11,6 +11,7 @@ inline bool is_transient_failure(const Closed& closed) {
     case ReasonCode::kUnauthorized:
     case ReasonCode::kProtocolViolation:
     case ReasonCode::kNotResumable:
+    case ReasonCode::kSuperseded:
       return false;
     default:
       return closed.reason_code < ReasonCode::kFirstApplicationCode;

@@ -112,4 +112,16 @@ void AddressWatcher::request_refresh() {
   state_->condition.notify_one();
 }
 
+std::vector<ServerAddress> list_public_addresses(const std::vector<ClusterNode>& nodes) {
+  std::vector<ServerAddress> servers;
+  for (const ClusterNode& node : nodes) {
+    const auto entry = node.named_addresses.find(AddressKind::kPublic);
+    const bool is_numeric = entry == node.named_addresses.end();
+    for (const SocketAddress& address :
+         is_numeric ? std::vector{node.public_address} : entry->second.addresses)
+      servers.push_back({node.name, address});
+  }
+  return servers;
+}
+
 }  // namespace hst

@@ -20,13 +20,15 @@ constexpr std::chrono::days kAuthorityValidity{20 * 365};
 constexpr const char* kAuthorityCertificateFile = "authority.pem";
 constexpr const char* kAuthorityKeyFile = "authority.key";
 constexpr const char* kTokenKeysFile = "token-keys";
+constexpr const char* kResumeKeysFile = "edges/resume-keys";
 constexpr const char* kRenewalHint =
     R"( ("hst init --rotate-certificates" renews certificates; for your own authority, see docs/operations/access.md))";
 
 // A certificate and its key share one file, so that a rotation replaces both atomically.
 Path get_identity_path(const ClusterConfig& cluster, const PeerIdentity& identity) {
-  return cluster.credentials_directory / (identity.role == PeerRole::kServer ? "nodes" : "") /
-         (identity.name + ".pem");
+  const bool has_edge_name = !identity.alternative_names.empty();
+  const char* directory = has_edge_name ? "edges/clients" : identity.role == PeerRole::kServer ? "nodes" : "";
+  return cluster.credentials_directory / directory / (identity.name + ".pem");
 }
 
 Path get_status_secret_path(const ClusterConfig& cluster, std::string_view name) {
@@ -35,6 +37,9 @@ Path get_status_secret_path(const ClusterConfig& cluster, std::string_view name)
 
 PeerIdentity get_operator_identity() { return {PeerRole::kClient, std::string{kOperatorName}}; }
 PeerIdentity get_consumer_identity() { return {PeerRole::kClient, std::string{kConsumerName}}; }
+PeerIdentity get_edge_identity(std::string_view name) {
+  return {PeerRole::kClient, std::string{name}, {std::string{kEdgeName}}};
+}
 
 std::vector<std::string> list_server_names(const ClusterConfig& cluster) {
   std::vector<std::string> names;
@@ -46,9 +51,11 @@ std::vector<std::string> list_server_names(const ClusterConfig& cluster) {
 
 std::vector<PeerIdentity> list_identities(const ClusterConfig& cluster) {
   std::vector<PeerIdentity> identities{get_operator_identity()};
-  // A cluster works without it, so a machine that cannot issue it does not fail.
-  if (exists(cluster.credentials_directory / kAuthorityKeyFile))
+  // A cluster works without these, so a machine that cannot issue them does not fail.
+  if (exists(cluster.credentials_directory / kAuthorityKeyFile)) {
     identities.push_back(get_consumer_identity());
+    for (const ClusterEdge& edge : cluster.edges) identities.push_back(get_edge_identity(edge.name));
+  }
   for (const std::string& name : list_server_names(cluster)) identities.push_back({PeerRole::kServer, name});
   return identities;
 }
@@ -115,6 +122,14 @@ std::vector<IdentityFile> list_identity_files(const ClusterConfig& cluster) {
   std::vector<IdentityFile> files;
   for (const PeerIdentity& identity : list_identities(cluster))
     files.push_back({identity, get_identity_path(cluster, identity), cluster.credentials_directory});
+  const Path edge_directory = get_edge_authority_path(cluster).parent_path();
+  for (const ClusterEdge& edge : cluster.edges) {
+    if (!edge.certificate_file.empty() || !exists(edge_directory / kAuthorityKeyFile)) continue;
+    PeerIdentity identity{PeerRole::kServer, edge.name, {get_host(edge.address)}};
+    if (!has_host_name(edge.address) && parse_address(edge.address).is_loopback())
+      identity.alternative_names.emplace_back("localhost");
+    files.push_back({identity, get_edge_server_identity_path(cluster, edge.name), edge_directory});
+  }
   if (!cluster.runs_etcd_members()) return files;
   for (const ClusterNode& controller : cluster.controllers) {
     files.push_back(
@@ -123,6 +138,12 @@ std::vector<IdentityFile> list_identity_files(const ClusterConfig& cluster) {
          get_etcd_authority_path(cluster).parent_path()});
   }
   return files;
+}
+
+std::vector<Path> list_token_key_files(const ClusterConfig& cluster) {
+  std::vector<Path> paths{cluster.credentials_directory / kTokenKeysFile};
+  if (!cluster.edges.empty()) paths.push_back(cluster.credentials_directory / kResumeKeysFile);
+  return paths;
 }
 
 void write_identity(const IdentityFile& file, Duration validity) {
@@ -173,6 +194,8 @@ void create_missing_credentials(const ClusterConfig& cluster, Duration validity)
   create_missing_authority(cluster.credentials_directory, "HST cluster authority");
   if (cluster.runs_etcd_members())
     create_missing_authority(get_etcd_authority_path(cluster).parent_path(), "HST etcd authority");
+  if (!cluster.edges.empty() && exists(cluster.credentials_directory / kAuthorityKeyFile))
+    create_missing_authority(get_edge_authority_path(cluster).parent_path(), "HST edge authority");
   for (const IdentityFile& file : list_identity_files(cluster)) {
     if (!exists(file.path)) write_identity(file, validity);
   }
@@ -180,8 +203,9 @@ void create_missing_credentials(const ClusterConfig& cluster, Duration validity)
     const Path path = get_status_secret_path(cluster, name);
     if (!exists(path)) write_secrets(path, {generate_secret()});
   }
-  const Path token_keys_path = cluster.credentials_directory / kTokenKeysFile;
-  if (!exists(token_keys_path)) write_secrets(token_keys_path, {generate_secret(), generate_secret()});
+  for (const Path& path : list_token_key_files(cluster)) {
+    if (!exists(path)) write_secrets(path, {generate_secret(), generate_secret()});
+  }
 }
 
 void rotate_certificates(const ClusterConfig& cluster, Duration validity) {
@@ -190,9 +214,10 @@ void rotate_certificates(const ClusterConfig& cluster, Duration validity) {
 
 // The file lists the current, the next and the previous key.
 void rotate_token_keys(const ClusterConfig& cluster) {
-  const std::vector<Secret> keys = load_token_keys(cluster);
-  write_secrets(cluster.credentials_directory / kTokenKeysFile,
-                {keys.size() > 1 ? keys[1] : generate_secret(), generate_secret(), keys[0]});
+  for (const Path& path : list_token_key_files(cluster)) {
+    const std::vector<Secret> keys = read_secrets(path);
+    write_secrets(path, {keys.size() > 1 ? keys[1] : generate_secret(), generate_secret(), keys[0]});
+  }
 }
 
 std::shared_ptr<const Credentials> load_node_credentials(const ClusterConfig& cluster,
@@ -255,6 +280,31 @@ Path get_etcd_authority_path(const ClusterConfig& cluster) {
 
 Path get_etcd_identity_path(const ClusterConfig& cluster, std::string_view controller_name) {
   return cluster.credentials_directory / "etcd" / "members" / fmt::format("{}.pem", controller_name);
+}
+
+std::shared_ptr<const Credentials> load_edge_credentials(const ClusterConfig& cluster,
+                                                         std::string_view name) {
+  auto credentials = load_credentials(cluster, get_edge_identity(name));
+  if (!is_edge(credentials->get_identity(), cluster.settings.server)) {
+    throw_invalid_input(
+        "{}: the certificate is not an edge's; use one without the extended key usage serverAuth, add its "
+        "name "
+        "to [node] edges, and restart the admission nodes",
+        get_identity_path(cluster, get_edge_identity(name)).string());
+  }
+  return credentials;
+}
+
+Path get_edge_authority_path(const ClusterConfig& cluster) {
+  return cluster.credentials_directory / "edges" / kAuthorityCertificateFile;
+}
+
+Path get_edge_server_identity_path(const ClusterConfig& cluster, std::string_view name) {
+  return cluster.credentials_directory / "edges" / "servers" / fmt::format("{}.pem", name);
+}
+
+std::vector<Secret> load_resume_keys(const ClusterConfig& cluster) {
+  return read_secrets(cluster.credentials_directory / kResumeKeysFile);
 }
 
 Secret load_status_secret(const ClusterConfig& cluster, std::string_view name) {

@@ -9,6 +9,7 @@
 #include "support/errors.h"
 #include "support/files.h"
 #include "support/logging.h"
+#include "support/units.h"
 
 namespace hst {
 namespace {
@@ -123,6 +124,48 @@ void read_controller(const TomlValue& table, ClusterConfig& cluster) {
   cluster.controllers.push_back(std::move(controller));
 }
 
+constexpr std::pair<const char*, std::string ClusterEdge::*> kEdgeAddressKeys[] = {
+    {"address", &ClusterEdge::address},
+    {"listen_address", &ClusterEdge::listen_address},
+    {"plain_listen_address", &ClusterEdge::plain_listen_address},
+    {"metrics_address", &ClusterEdge::metrics_address}};
+
+void read_edge(const TomlValue& table, ClusterConfig& cluster) {
+  const Path base_directory = cluster.path.parent_path();
+  ClusterEdge edge{.name = read_node_name(table.get("name")),
+                   .listen_address = table.get("address").as_string(),
+                   .certificate_file = read_path(table, "certificate_file", base_directory),
+                   .key_file = read_path(table, "key_file", base_directory),
+                   .client_authority_file = read_path(table, "client_authority_file", base_directory)};
+  for (const auto& [key, member] : kEdgeAddressKeys) {
+    const auto value = table.find(key);
+    if (!value) continue;
+    value->parse_with(has_host_name);
+    edge.*member = value->as_string();
+  }
+  if (const auto value = table.find("allowed_origins")) {
+    for (const TomlValue& origin : value->as_list()) {
+      const std::string& text = edge.allowed_origins.emplace_back(absl::AsciiStrToLower(origin.as_string()));
+      if (text != "*" && (text.find("://") == std::string::npos || std::ranges::count(text, '/') != 2))
+        origin.fail(R"(expected "*", or an origin without a path such as "https://trade.example.com")");
+    }
+  }
+  if (const auto value = table.find("failover_timeout"))
+    edge.failover_timeout = value->as_duration(std::chrono::milliseconds{10}, std::chrono::minutes{1});
+  if (const auto value = table.find("max_connections"))
+    edge.max_connections = value->as_integer(1, 1'000'000);
+  if (edge.certificate_file.empty() && !edge.key_file.empty())
+    table.fail("key_file requires certificate_file");
+  if (edge.plain_listen_address.empty() != edge.client_authority_file.empty())
+    table.fail("plain_listen_address and client_authority_file must be set together");
+  if (std::ranges::count(cluster.edges, edge.name, &ClusterEdge::name) +
+          std::ranges::count(cluster.nodes, edge.name, &ClusterNode::name) +
+          std::ranges::count(cluster.controllers, edge.name, &ClusterNode::name) >
+      0)
+    table.get("name").fail(fmt::format("duplicate name {:?}", edge.name));
+  cluster.edges.push_back(std::move(edge));
+}
+
 EtcdConfig read_etcd_config(const TomlValue& table, const Path& base_directory) {
   EtcdConfig config{.authority_file = read_path(table, "authority_file", base_directory),
                     .certificate_file = read_path(table, "certificate_file", base_directory),
@@ -161,6 +204,9 @@ ClusterConfig read_cluster(const TomlValue& root, const Path& path) {
   if (const auto tables = root.find("controllers")) {
     for (const TomlValue& table : tables->as_array()) read_controller(table, cluster);
   }
+  if (const auto tables = root.find("edges")) {
+    for (const TomlValue& table : tables->as_array()) read_edge(table, cluster);
+  }
   root.reject_unknown_keys();
   return cluster;
 }
@@ -184,6 +230,10 @@ ClusterConfig save_cluster_text(const Path& path, const std::string& text, unsig
   ClusterConfig cluster = read_cluster(TomlValue::parse_text(text, path), path);
   write_file_atomically(path, text, mode);
   return cluster;
+}
+
+ClusterConfig append_cluster_text(const Path& path, const std::string& text) {
+  return save_cluster_text(path, read_file(path) + text, static_cast<unsigned>(status(path).permissions()));
 }
 
 std::string format_node(const ClusterNode& node) {
@@ -245,6 +295,16 @@ const ClusterNode& ClusterConfig::get_node(std::string_view name) const {
   throw_invalid_input("unknown node {:?} in {}{}", name, path.string(), suggest_name(name, names));
 }
 
+const ClusterEdge& ClusterConfig::get_edge(std::string_view name) const {
+  std::vector<std::string> names;
+  for (const ClusterEdge& edge : edges) {
+    if (edge.name == name) return edge;
+    names.push_back(edge.name);
+  }
+  throw_invalid_input("no [[edges]] table of {} has the name {:?}{}", path.string(), name,
+                      suggest_name(name, names));
+}
+
 std::vector<ClusterNode> ClusterConfig::get_nodes(NodeRole role) const {
   std::vector<ClusterNode> matches;
   std::ranges::copy_if(nodes, std::back_inserter(matches),
@@ -284,8 +344,17 @@ ClusterConfig write_cluster_file(const Path& path, const std::vector<ClusterNode
 }
 
 ClusterConfig add_cluster_controller(const Path& path, const ClusterNode& controller) {
-  return save_cluster_text(path, read_file(path) + format_controller(controller),
-                           static_cast<unsigned>(status(path).permissions()));
+  return append_cluster_text(path, format_controller(controller));
+}
+
+ClusterConfig add_cluster_edge(const Path& path, const ClusterEdge& edge) {
+  std::string text = fmt::format("\n[[edges]]\nname = {}\n", quote_toml(edge.name));
+  for (const auto& [key, member] : kEdgeAddressKeys) {
+    if (!(edge.*member).empty()) text += fmt::format("{} = {}\n", key, quote_toml(edge.*member));
+  }
+  if (edge.failover_timeout != ClusterEdge{}.failover_timeout)
+    text += fmt::format("failover_timeout = \"{}\"\n", format_duration(edge.failover_timeout));
+  return append_cluster_text(path, text);
 }
 
 std::string format_cluster_nodes(const std::vector<ClusterNode>& nodes) {

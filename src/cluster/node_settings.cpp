@@ -53,13 +53,13 @@ ServerSettings read_server_settings(const TomlValue& table) {
     settings.max_account_connections = value->as_integer(1, 2'000'000);
   read_size(table, "max_account_buffered_bytes", settings.max_account_buffered_bytes, 4096, 1024 * kGibibyte);
   read_timeout(table, "convergence_delay", settings.convergence_delay);
-  if (const auto value = table.find("operators")) {
-    settings.operators.clear();
-    for (const TomlValue& name : value->as_list()) settings.operators.push_back(name.as_string());
-  }
-  if (const auto value = table.find("consumers")) {
-    settings.consumers.clear();
-    for (const TomlValue& name : value->as_list()) settings.consumers.push_back(name.as_string());
+  for (const auto& [key, names] : {std::pair{"operators", &settings.operators},
+                                   {"consumers", &settings.consumers},
+                                   {"edges", &settings.edges}}) {
+    const auto value = table.find(key);
+    if (!value) continue;
+    names->clear();
+    for (const TomlValue& name : value->as_list()) names->push_back(name.as_string());
   }
   return settings;
 }

@@ -17,8 +17,9 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
                                    const ConnectOptions& options)
     : Connection(context, group, handle, Side::kClient),
       lookup_addresses_{address},
-      failover_(options.failover_timeout ? std::make_unique<Failover>(context, *options.failover_timeout)
-                                         : nullptr),
+      failover_(options.failover_timeout
+                    ? std::make_unique<Failover>(context, *options.failover_timeout, options.allows_takeover)
+                    : nullptr),
       handshake_(std::make_unique<ClientHandshake>(
           context, get_route(), address, server_name, group_.profile,
           failover_ ? failover_->make_parameters() : ClientParameters{{kLocalCapabilities}},
@@ -46,6 +47,13 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
   stream_.get_send_buffer().write(state.unsaved_bytes);
   if (state.is_finished) stream_.get_send_buffer().finish();
   open_channel_if_complete();
+}
+
+ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle handle, ConnectionGroup& group,
+                                   const TakeoverTicketFields& ticket, const TakeoverOptions& options)
+    : Connection(context, group, handle, Side::kClient),
+      takeover_(std::make_unique<TakeoverResolver>(context, get_route(), ticket, options)) {
+  id_ = ticket.ownership.connection;
 }
 
 // --- Incoming packets ---
@@ -107,7 +115,12 @@ void ClientConnection::handle_cleartext_packet(const StatusReplyPacket& packet) 
   handle_query_reply(packet);
 }
 
+void ClientConnection::handle_cleartext_packet(const TakeoverReplyPacket& packet) {
+  if (takeover_) takeover_->handle_reply(packet);
+}
+
 void ClientConnection::handle_cleartext_packet(const GroupReplyPacket& packet) {
+  if (takeover_) return takeover_->handle_reply(packet);
   if (!resolver_ && failover_ && failover_->handle_reply(packet)) return;
   if (handle_query_reply(packet) && failover_ && packet.state == DeliveryState::kPending)
     failover_->handle_verdict(packet.end_offset == GroupReplyPacket::kOwnerIsActive);
@@ -335,7 +348,7 @@ void ClientConnection::end_if_no_owner_is_left() {
 CloseCause ClientConnection::handle_end(CloseCause cause) {
   if (handshake_ && cause == CloseCause::kTimedOut) cause = CloseCause::kHandshakeFailed;
   if (cause == CloseCause::kHandshakeFailed) ++context_.statistics.handshakes_failed;
-  if (cause != CloseCause::kCompleted && group_.profile.resolves_final_offset) {
+  if (cause != CloseCause::kCompleted && group_.profile.resolves_final_offset && !takeover_) {
     const ConnectionInfo info = get_info();
     const bool is_failure = cause != CloseCause::kClosedLocally && cause != CloseCause::kClosedByPeer;
     resolver_ = std::make_unique<FinalOffsetResolver>(
@@ -361,6 +374,22 @@ CloseCause ClientConnection::handle_end(CloseCause cause) {
   return cause;
 }
 
+Status ClientConnection::detach() {
+  if (has_ended()) return Status::kClosed;
+  end_connection(CloseCause::kFenced, "the client has detached");
+  return Status::kOk;
+}
+
+void ClientConnection::advance_takeover() {
+  // After an abort, the final offset is unknown.
+  std::optional<TakeoverResolver::Result> result =
+      has_ended() ? TakeoverResolver::Result{} : takeover_->poll_result();
+  if (!result) return;
+  end_connection(result->cause, result->reason);
+  emit_event(std::move(result->resolved));
+  takeover_.reset();
+}
+
 void ClientConnection::report_closed(Closed closed) {
   const ByteView unread_bytes = stream_.get_receive_buffer().peek();
   closed.unread_bytes.assign(unread_bytes.begin(), unread_bytes.end());
@@ -369,7 +398,7 @@ void ClientConnection::report_closed(Closed closed) {
 }
 
 bool ClientConnection::is_finished() const {
-  return Connection::is_finished() && !resolver_ && retired_channels_.is_confirmed();
+  return Connection::is_finished() && !resolver_ && !takeover_ && retired_channels_.is_confirmed();
 }
 
 // --- Outgoing packets ---
@@ -430,6 +459,7 @@ void ClientConnection::update_timers() {
       if (failover_) failover_->send_lookup(lookup_addresses_);
     }
   }
+  if (takeover_) advance_takeover();
   update_close_state();
   if (failover_) monitor_owner();
   if (resolver_ && is_closed()) {
@@ -484,6 +514,7 @@ TimePoint ClientConnection::get_deadline() const {
   deadline = std::min(deadline,
                       std::max(std::min(get_status_query_time(), get_input_ping_time()), get_batch_time()));
   if (candidate_) deadline = std::min(deadline, candidate_->handoff.get_deadline());
+  if (takeover_) deadline = std::min(deadline, takeover_->get_deadline());
   if (resolver_ && is_closed()) deadline = std::min(deadline, resolver_->get_deadline());
   return deadline;
 }

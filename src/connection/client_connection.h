@@ -5,6 +5,7 @@
 #include "connection/failover.h"
 #include "connection/final_offset_resolver.h"
 #include "connection/retired_channels.h"
+#include "connection/takeover_resolver.h"
 #include "handoff/client.h"
 
 namespace hst::core {
@@ -18,6 +19,9 @@ class ClientConnection final : public Connection {
   // `early_handshake` may be null.
   ClientConnection(EndpointContext& context, ConnectionHandle handle, const ResumeState& state,
                    std::unique_ptr<ClientHandshake> early_handshake);
+  // Only takes another endpoint's connection over, and then ends.
+  ClientConnection(EndpointContext& context, ConnectionHandle handle, ConnectionGroup& group,
+                   const TakeoverTicketFields& ticket, const TakeoverOptions& options);
 
   void handle_datagram(const SocketAddress& source, ByteView datagram) override;
   void handle_cleartext_packet(const HandshakePacket& packet);
@@ -25,12 +29,18 @@ class ClientConnection final : public Connection {
   void handle_cleartext_packet(const BusyPacket& packet);
   void handle_cleartext_packet(const StatusReplyPacket& packet);
   void handle_cleartext_packet(const GroupReplyPacket& packet);
+  void handle_cleartext_packet(const TakeoverReplyPacket& packet);
   std::optional<Transmit> poll_transmit(MutableByteView buffer) override;
   TimePoint get_deadline() const override;
   bool is_finished() const override;
   // Requires an unfinished handshake. See ClientHandshake.
   void remove_flight_limit() { handshake_->remove_flight_limit(); }
   bool is_handshake_deferred() const { return handshake_ && handshake_->is_deferred(); }
+  // Both as in Endpoint.
+  std::optional<TakeoverTicket> make_takeover_ticket() const {
+    return failover_ && owner_ && !has_ended() ? failover_->make_takeover_ticket(*owner_) : std::nullopt;
+  }
+  Status detach();
 
  private:
   // The target of the undecided attempt.
@@ -84,6 +94,7 @@ class ClientConnection final : public Connection {
   void end_if_no_owner_is_left();
 
   void update_timers();
+  void advance_takeover();
   void monitor_owner();
   Connected get_handshake_result() const;
   bool is_awaiting_activation() const { return handshake_ && is_established_; }  // Only in a resume.
@@ -103,6 +114,7 @@ class ClientConnection final : public Connection {
   std::shared_ptr<const Connected> refused_handshake_result_;
   std::unique_ptr<Candidate> candidate_;
   std::unique_ptr<FinalOffsetResolver> resolver_;
+  std::unique_ptr<TakeoverResolver> takeover_;
   RetiredChannels retired_channels_;
   std::unique_ptr<OwnerEnd> owner_end_;
   TimePoint stall_start_time_ = kNever;       // Since when the owner cannot commit, by its own report.

@@ -3,16 +3,21 @@
 #include "connection/early_handshakes.h"
 #include "connection/keepalive_timer.h"
 #include "crypto/key_schedule.h"
+#include "wire/successor.h"
 
 namespace hst::core {
 
-Failover::Failover(EndpointContext& context, Duration timeout)
-    : context_(context), timeout_(timeout), secret_(context.generate_random<Secret>()) {}
+Failover::Failover(EndpointContext& context, Duration timeout, bool allows_takeover)
+    : context_(context),
+      timeout_(timeout),
+      secret_(context.generate_random<Secret>()),
+      allows_takeover_(allows_takeover) {}
 
 Failover::Failover(EndpointContext& context, Route client_route, const ResumeState& state)
     : context_(context),
       timeout_(state.failover_timeout),
       secret_(state.secret),
+      allows_takeover_(state.allows_takeover),
       former_owner_(state.predecessor),
       attempt_(Attempt{state.point, state.failed_attempt_count, state.expiry_time}),
       outage_start_time_(state.outage_start_time) {
@@ -20,8 +25,16 @@ Failover::Failover(EndpointContext& context, Route client_route, const ResumeSta
 }
 
 ClientParameters Failover::make_parameters() const {
-  return {{kLocalCapabilities, hash_resume_secret(secret_)},
+  Capabilities capabilities = kLocalCapabilities;
+  if (allows_takeover_) capabilities.bits |= static_cast<std::uint32_t>(Capability::kTakeover);
+  return {{capabilities, hash_resume_secret(secret_)},
           attempt_ ? std::optional(attempt_->point) : std::nullopt};
+}
+
+std::optional<TakeoverTicket> Failover::make_takeover_ticket(const PossibleOwner& owner) const {
+  const PossibleOwner& activated_owner = former_owner_ ? *former_owner_ : owner;
+  if (!allows_takeover_ || attempt_ || !activated_owner.has_group()) return std::nullopt;
+  return encode_takeover_ticket(secret_, activated_owner.get_epoch(), activated_owner);
 }
 
 LogMember Failover::select_member() const {
@@ -97,6 +110,10 @@ std::shared_ptr<const ResumeState> Failover::make_resume_state(
     state.point.last_epoch = std::max(state.point.last_epoch, attempt_->point.last_epoch);
     state.failed_attempt_count = attempt_->index + 1;
   }
+  // A resume adds less than 2^33 to the epoch, and must stay below that of the next takeover.
+  const Epoch epoch_limit{state.point.last_epoch.get_value() + (std::uint64_t{1} << 34)};
+  if (allows_takeover_ && epoch_limit >= get_next_takeover_epoch(state.point.last_epoch)) return nullptr;
+  state.allows_takeover = allows_takeover_;
   state.expiry_time = attempt_ ? attempt_->expiry_time : context_.now + context_.config.final_offset_timeout;
   state.outage_start_time = std::min(outage_start_time_, context_.now);
   state.lookup_addresses = lookup_addresses;

@@ -3,6 +3,7 @@
 #include "connection/input_monitor.h"
 #include "connection/possible_owner.h"
 #include "connection/suspicion.h"
+#include "connection/takeover_ticket.h"
 #include "stream/stream.h"
 
 namespace hst {
@@ -19,6 +20,7 @@ struct ResumeState {
   TimePoint expiry_time;
   TimePoint outage_start_time;
   std::vector<SocketAddress> lookup_addresses;
+  bool allows_takeover = false;
 };
 
 namespace core {
@@ -30,11 +32,13 @@ inline constexpr Duration kFirstResumeHandshakeTimeout = 1s;
 // owner, and carries the right to resume from one handle to the next (protocol.md, "Failover").
 class Failover {
  public:
-  Failover(EndpointContext& context, Duration timeout);
+  Failover(EndpointContext& context, Duration timeout, bool allows_takeover);
   Failover(EndpointContext& context, Route client_route, const ResumeState& state);
 
   Duration get_timeout() const { return timeout_; }
   ClientParameters make_parameters() const;
+  // As in Endpoint. `owner` is the current one.
+  std::optional<TakeoverTicket> make_takeover_ticket(const PossibleOwner& owner) const;
 
   // --- While the owner has not shown that its activation is committed ---
 
@@ -99,6 +103,7 @@ class Failover {
   EndpointContext& context_;
   const Duration timeout_;
   const Secret secret_;
+  const bool allows_takeover_;
   std::optional<PossibleOwner> former_owner_;
   std::optional<Attempt> attempt_;
   std::optional<SavedStream> saved_stream_;

@@ -3,11 +3,6 @@
 namespace hst::core {
 namespace {
 
-// Queries are repeated at a quarter of this time at first. It is long because the owner is usually down.
-constexpr Duration kQueryRtt = 40ms;
-// A working log group answers sooner, so its clients add no load to other servers.
-constexpr Duration kLookupDelay = 1s;
-
 bool has_state(const PossibleOwner& owner, DeliveryState state) { return owner.get_answer().state == state; }
 
 }  // namespace

@@ -8,6 +8,11 @@ namespace hst::core {
 // Fences every possible owner of a connection that has ended, and combines their answers.
 class FinalOffsetResolver {
  public:
+  // Queries are repeated at a quarter of this time at first. It is long because the owner is usually down.
+  static constexpr Duration kQueryRtt = 40ms;
+  // A working log group answers sooner, so its clients add no load to other servers.
+  static constexpr Duration kLookupDelay = 1s;
+
   // `in_doubt` runs from the saved to the sent offset. The first queries leave after `delay`.
   // `lookup_addresses` is not empty, and outlives the resolver.
   FinalOffsetResolver(EndpointContext& context, OffsetRange in_doubt, Duration delay,

@@ -26,11 +26,12 @@ EndRecord::Retention get_retention(CloseCause cause) {
 
 OwnershipRecorder::OwnershipRecorder(Recorder& recorder, const ConnectionEpoch& ownership,
                                      const Stream& stream, const ActivationRecord& activation,
-                                     const HandoffActivated& state)
+                                     const HandoffActivated& state, bool allows_takeover)
     : recorder_(recorder),
       stream_(stream),
       ownership_(ownership),
-      is_resumable_(activation.resume_secret_hash.has_value()) {
+      is_resumable_(activation.resume_secret_hash.has_value()),
+      allows_takeover_(allows_takeover) {
   append_record(activation);
   const SendBuffer& output = stream.get_send_buffer();
   record_output(output.get_view(output.get_unsaved_range()));
@@ -75,7 +76,7 @@ void OwnershipRecorder::record_change(std::uint32_t version, ByteView change) {
 void OwnershipRecorder::record_end(CloseCause cause, ReasonCode reason_code) {
   EndRecord::Retention retention = get_retention(cause);
   // The previous owner's log group may ask whether the session has arrived here.
-  if ((has_open_session() || is_only_sending_) && ownership_.epoch > Epoch{1})
+  if (allows_takeover_ || ((has_open_session() || is_only_sending_) && ownership_.epoch > Epoch{1}))
     retention = std::max(retention, EndRecord::Retention::kEndOffset);
   // The members keep the output until a record tells them that the client has saved it.
   if (cause == CloseCause::kCompleted && is_state_current_) {
@@ -87,7 +88,8 @@ void OwnershipRecorder::record_end(CloseCause cause, ReasonCode reason_code) {
   if (is_only_sending_ && is_resumable_ && cause == CloseCause::kTimedOut)
     append_session_record({.cause = cause});
   if (!has_open_session()) return;
-  if (cause == CloseCause::kHandedOff) return append_session_record({});
+  if (cause == CloseCause::kHandedOff)
+    return append_session_record({.handoff_target = get_takeover_target()});
   // The log group decides the other cases, once it knows that no ownership follows.
   if (cause == CloseCause::kHandedOffUnconfirmed || cause == CloseCause::kOutcomeUnknown) {
     if (!has_client_closed_ || !handoff_target_ || reason_code == ReasonCode::kUnspecified) return;
@@ -117,11 +119,12 @@ void OwnershipRecorder::record_session_end(CloseCause cause, ReasonCode reason_c
   append_session_record(
       {.kind = SessionRecord::Kind::kEnd, .account = account_, .cause = cause, .reason_code = reason_code});
   account_.clear();
-  handoff_target_.reset();
+  if (get_takeover_target().empty()) return handoff_target_.reset();
+  append_session_record({.handoff_target = *handoff_target_});
 }
 
 void OwnershipRecorder::record_handoff_target(Epoch epoch, const AcceptMessage& accept) {
-  if (!has_open_session()) return;
+  if (!has_open_session() && !allows_takeover_) return;
   Successor target{epoch,
                    accept.target_ticket.incarnation,
                    accept.target_ticket.store_position,

@@ -13,7 +13,7 @@ class OwnershipRecorder {
  public:
   // Appends the activation. `stream` must outlive this object.
   OwnershipRecorder(Recorder& recorder, const ConnectionEpoch& ownership, const Stream& stream,
-                    const ActivationRecord& activation, const HandoffActivated& state);
+                    const ActivationRecord& activation, const HandoffActivated& state, bool allows_takeover);
 
   bool is_resumable() const { return is_resumable_; }
   // The next three do nothing unless is_resumable(). `data` has just been written.
@@ -53,11 +53,15 @@ class OwnershipRecorder {
   }
 
   void append_session_record(SessionRecord record);
+  ByteView get_takeover_target() const {
+    return allows_takeover_ && handoff_target_ ? *handoff_target_ : ByteView{};
+  }
 
   Recorder& recorder_;
   const Stream& stream_;
   const ConnectionEpoch ownership_;
   const bool is_resumable_;
+  const bool allows_takeover_;  // The row names the target of a handoff, also without an open session.
   bool is_state_current_ = false;
   bool has_large_output_ = false;  // The members hold at least kMinLargeOutputSize.
   bool has_ended_session_ = false;

@@ -36,10 +36,12 @@ std::vector<LogMember> PossibleOwner::rank_members() const {
   const std::size_t rotation =
       question_.connection.get_value() % std::max<std::size_t>(indexes.size() - 1, 1);
   std::rotate(indexes.begin(), indexes.begin() + static_cast<std::ptrdiff_t>(rotation), indexes.end() - 1);
+  if (is_owner_preferred_) std::rotate(indexes.begin(), indexes.end() - 1, indexes.end());
   std::vector<LogMember> members;
   for (const bool is_responsive : {true, false}) {
     for (const std::size_t index : indexes) {
-      if (responsive_members_[index] == is_responsive) members.push_back(group_.members[index]);
+      if ((responsive_members_[index] || (index == 0 && is_owner_preferred_)) == is_responsive)
+        members.push_back(group_.members[index]);
     }
   }
   return members;
@@ -103,6 +105,14 @@ void PossibleOwner::send_lookup(EndpointContext& context, const SocketAddress& a
 bool PossibleOwner::is_own_reply(const auto& reply) const {
   return reply.question.challenge == question_.challenge && has_valid_mac(status_key_, reply);
 }
+
+void PossibleOwner::send_takeover(EndpointContext& context, Epoch ticket_epoch) const {
+  const Bytes query = encode_with_mac(status_key_, TakeoverQueryPacket{question_, ticket_epoch});
+  for (std::size_t index = 0; index < group_.members.size(); ++index)
+    context.send_cleartext(index == 0 ? address_ : group_.members[index].public_address, query);
+}
+
+bool PossibleOwner::is_takeover_reply(const TakeoverReplyPacket& reply) const { return is_own_reply(reply); }
 
 bool PossibleOwner::handle_reply(const StatusReplyPacket& reply) {
   if (!is_own_reply(reply)) return false;

@@ -16,6 +16,12 @@ class PossibleOwner {
 
   Epoch get_epoch() const { return question_.epoch; }
   Incarnation get_incarnation() const { return question_.incarnation; }
+  ConnectionId get_connection() const { return question_.connection; }
+  const SocketAddress& get_address() const { return address_; }
+  OwnerTicket get_ticket() const {
+    return {question_.incarnation, status_key_, question_.last_store_position};
+  }
+  const LogGroup& get_group() const { return group_; }
   // A resumed connection has another route.
   void set_client_route(Route route) { question_.client_route = route; }
   // At a checkpoint no byte is in doubt, so the store's earlier records may expire.
@@ -29,6 +35,8 @@ class PossibleOwner {
   // Ignores a frame for another version of the group.
   void set_resume_keys(const ResumeKeysFrame& frame);
   std::optional<PreSharedKey> find_resume_key(const std::string& member_name) const;
+  // The owner's process runs, so rank_members() starts with its node.
+  void prefer_owner() { is_owner_preferred_ = true; }
 
   // Asks the owner's address whether the ownership still exists there.
   void send_liveness_query(EndpointContext& context) const { query_owner(context, /*is_fence=*/false); }
@@ -40,6 +48,9 @@ class PossibleOwner {
   void send_fence(EndpointContext& context) const;
   // Sends the fence to a server that need not be a member, and that answers with the present group.
   void send_lookup(EndpointContext& context, const SocketAddress& address) const;
+  // Requires has_group().
+  void send_takeover(EndpointContext& context, Epoch ticket_epoch) const;
+  bool is_takeover_reply(const TakeoverReplyPacket& reply) const;
   // These return whether the reply is about this ownership.
   bool handle_reply(const StatusReplyPacket& reply);
   bool handle_reply(const GroupReplyPacket& reply);
@@ -58,6 +69,7 @@ class PossibleOwner {
 
   SocketAddress address_;
   bool has_ended_ = false;
+  bool is_owner_preferred_ = false;
   Secret status_key_;
   StatusQuestion question_;
   DeliveryAnswer answer_{DeliveryState::kPending};

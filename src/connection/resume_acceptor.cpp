@@ -65,7 +65,7 @@ std::optional<HandoffOffered> ResumeAcceptor::poll_grant() {
             refuse({ReasonCode::kWrongRole, "the server is not a member of the lost owner's log group"});
           },
           [&](const ResumeDenied& denial) {
-            state_ = Refusal{/*is_permanent=*/true, {ReasonCode::kNotResumable, denial.reason}};
+            state_ = Refusal{/*is_permanent=*/true, {denial.code, denial.reason}};
           },
           [&](ResumeGranted&& grant) { state_ = verify_grant(std::move(grant)); },
       },

@@ -139,7 +139,8 @@ void ServerConnection::activate(const LogPosition& predecessor, const HandoffAct
   const ActivationRecord activation{stream_.get_receive_buffer().get_consumed_offset(), predecessor,
                                     resume_secret_hash_.get_value()};
   ownership_recorder_ =
-      std::make_unique<OwnershipRecorder>(context_.recorder, get_ownership(), stream_, activation, state);
+      std::make_unique<OwnershipRecorder>(context_.recorder, get_ownership(), stream_, activation, state,
+                                          peer_capabilities_.contains(Capability::kTakeover));
   if (channel_->get_epoch() == Epoch{1}) return;
   if (const auto& read_account = context_.config.account_reader) {
     if (const std::string account = read_account(state.application_state); !account.empty())

@@ -77,6 +77,21 @@ struct SessionQuery {
   HST_WIRE_FIELDS(query)
 };
 
+// A SuccessorQuery for a takeover, whose requester continues at an activated successor.
+struct TakeoverQuery {
+  static constexpr std::uint8_t kType = 70;
+  SuccessorQuery query;
+  HST_WIRE_FIELDS(query)
+};
+
+struct TakeoverReply {
+  static constexpr std::uint8_t kType = 71;
+  SuccessorReply reply;
+  Secret status_key{};  // Of the successor, unless `group` is empty.
+  LogGroup group;
+  HST_WIRE_FIELDS(reply, status_key, group)
+};
+
 // Asks for the groups of all logs that the receiver holds.
 struct LocationQuery {
   static constexpr std::uint8_t kType = 41;
@@ -280,7 +295,7 @@ using Message =
     std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append, Acknowledgement,
                  GapReport, Rejection, Poll, PollReply, VoteRequest, Vote, Proposal, Redirect, SealQuery,
                  SealReply, AccountMessage, SessionQuery, LocationQuery, LocationReply, DrainReport,
-                 DiskReport, ReplicaCountReport, StatePart>;
+                 DiskReport, ReplicaCountReport, StatePart, TakeoverQuery, TakeoverReply>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

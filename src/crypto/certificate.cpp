@@ -114,14 +114,6 @@ std::string read_text(const ASN1_STRING* value) {
   return result;
 }
 
-// Empty unless the subject has exactly one.
-std::string read_common_name(const X509& certificate) {
-  const X509_NAME* subject = X509_get_subject_name(&certificate);
-  const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
-  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) return {};
-  return read_text(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
-}
-
 std::vector<std::string> read_alternative_names(const X509& certificate) {
   const OpenSslPointer<GENERAL_NAMES> entries{
       static_cast<GENERAL_NAMES*>(X509_get_ext_d2i(&certificate, NID_subject_alt_name, nullptr, nullptr))};
@@ -158,6 +150,13 @@ void require_single_chain(const STACK_OF(X509) & certificates) {
 }
 
 }  // namespace
+
+std::string read_common_name(const X509& certificate) {
+  const X509_NAME* subject = X509_get_subject_name(&certificate);
+  const int index = X509_NAME_get_index_by_NID(subject, NID_commonName, -1);
+  if (index < 0 || X509_NAME_get_index_by_NID(subject, NID_commonName, index) >= 0) return {};
+  return read_text(X509_NAME_ENTRY_get_data(X509_NAME_get_entry(subject, index)));
+}
 
 std::string compute_key_fingerprint(const X509& certificate) {
   std::array<std::uint8_t, SHA256_DIGEST_LENGTH> digest{};

@@ -22,5 +22,7 @@ void read_verified_chain(const X509_STORE_CTX& context, PeerIdentity& identity);
 
 // A digest of the whole certificate would not do: its holder can re-encode an ECDSA signature.
 std::string compute_key_fingerprint(const X509& certificate);
+// Empty unless the subject has exactly one.
+std::string read_common_name(const X509& certificate);
 
 }  // namespace hst

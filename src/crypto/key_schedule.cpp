@@ -98,6 +98,13 @@ Secret derive_pre_shared_key(const Secret& issuer_secret, ByteView subject) {
   return compute_hmac(issuer_secret, subject);
 }
 
+Secret mask_status_key(const Secret& key, const Secret& predecessor_key, const OwnershipId& successor) {
+  Secret result = expand_secret(predecessor_key, "hst1 successor", successor.epoch.get_value(),
+                                successor.incarnation.get_value());
+  std::ranges::transform(result, key, result.begin(), std::bit_xor{});
+  return result;
+}
+
 Mac compute_mac(const Secret& key, ByteView message) {
   Mac mac;
   std::copy_n(compute_hmac(key, message).begin(), mac.size(), mac.begin());

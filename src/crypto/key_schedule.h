@@ -33,6 +33,8 @@ Secret hash_resume_secret(const Secret& resume_secret);
 Secret derive_status_key(const Secret& status_secret, const OwnershipId& ownership);
 // `issuer_secret` has no other use, so this needs no label.
 Secret derive_pre_shared_key(const Secret& issuer_secret, ByteView subject);
+// Encrypts or decrypts the status key of `successor` for a holder of its predecessor's status key.
+Secret mask_status_key(const Secret& key, const Secret& predecessor_key, const OwnershipId& successor);
 
 // HMAC-SHA-256, truncated.
 Mac compute_mac(const Secret& key, ByteView message);

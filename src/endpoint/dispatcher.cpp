@@ -181,7 +181,8 @@ IngressQueue::Classification Dispatcher::classify_datagram(ByteView datagram) co
             is_first_flight ? std::optional(packet->id.token) : std::nullopt, packet->timestamp};
   }
   if (!datagram.empty() &&
-      (datagram.front() == GroupQueryPacket::kType || datagram.front() == StatusQueryPacket::kType))
+      (datagram.front() == GroupQueryPacket::kType || datagram.front() == StatusQueryPacket::kType ||
+       datagram.front() == TakeoverQueryPacket::kType))
     return {TrafficClass::kQuery};
   const auto destination = is_protected_packet(datagram) ? decode_destination(datagram) : std::nullopt;
   const Connection* connection = destination ? table_.find(destination->route) : nullptr;
@@ -240,6 +241,8 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
           [&](const BusyPacket& packet) { pass_to_handshake(packet); },
           [&](const StatusQueryPacket& packet) { answer_query(packet); },
           [&](const GroupQueryPacket& packet) { answer_query(packet); },
+          [&](const TakeoverQueryPacket& packet) { answer_query(packet); },
+          [&](const TakeoverReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },
           [&](const GroupReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },
           [&](const StatusReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },
       },

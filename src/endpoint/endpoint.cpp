@@ -85,6 +85,26 @@ ConnectionHandle Endpoint::resume(const ResumeState& state) {
   return implementation_->get_table().add_resumed_client(state);
 }
 
+ConnectionHandle Endpoint::take_over(const TakeoverOptions& options) {
+  core::require_timeout("failover_timeout", options.failover_timeout);
+  if (options.lookup_addresses.empty())
+    throw Error(ErrorKind::kInvalidArgument, "lookup_addresses must not be empty");
+  return implementation_->get_table().add_client(implementation_->get_context().application,
+                                                 core::decode_takeover_ticket(options.ticket), options);
+}
+
+std::optional<TakeoverTicket> Endpoint::make_takeover_ticket(ConnectionHandle handle) const {
+  const auto* client = as_client(implementation_->find_connection(handle));
+  return client == nullptr ? std::nullopt : client->make_takeover_ticket();
+}
+
+Status Endpoint::detach(ConnectionHandle handle) {
+  return implementation_->call(handle, [](Connection& connection) {
+    core::ClientConnection* client = as_client(&connection);
+    return client == nullptr ? Status::kInvalidState : client->detach();
+  });
+}
+
 WriteResult Endpoint::write(ConnectionHandle handle, ByteView data) {
   Connection* connection = implementation_->schedule_connection(handle);
   return connection == nullptr ? WriteResult{Status::kClosed} : connection->write(data);
@@ -143,6 +163,8 @@ std::optional<ConnectionInfo> Endpoint::get_info(ConnectionHandle handle) const 
   if (connection == nullptr) return std::nullopt;
   ConnectionInfo info = connection->get_info();
   if (const ServerConnection* server = as_server(connection)) info.is_resumable = server->is_resumable();
+  info.allows_takeover = connection->get_peer_capabilities().contains(core::Capability::kTakeover);
+  info.request_age = connection->get_request_age();
   if (const auto* client = as_client(connection))
     info.is_handshake_deferred = client->is_handshake_deferred();
   return info;

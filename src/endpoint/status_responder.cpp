@@ -56,11 +56,54 @@ void StatusResponder::handle_query(const SocketAddress& source, const GroupQuery
   const DeliveryAnswer answer = find_answer(query.question, select_query_kind(query), query.failover_timeout);
   send_reply(pending, answer);
   if (answer.state != DeliveryState::kPending || query.kind == QueryKind::kProbe) return;
-  if (context_.now >= pending_expiry_time_ || pending_queries_.size() >= kMaxPendingQueryCount) {
-    pending_queries_.clear();
-    pending_expiry_time_ = context_.now + kPendingQueryLifetime;
-  }
+  expire_pending_queries();
   pending_queries_[get_ownership(query.question)] = pending;
+}
+
+void StatusResponder::handle_query(const SocketAddress& source, const TakeoverQueryPacket& query) {
+  if (context_.recorder.get_replicated_store() == nullptr)
+    return context_.count_drop(DropReason::kUnknownRoute);
+  const std::optional<Secret> key = authenticate_query(query);
+  if (!key) return;
+  const PendingTakeover pending{source, query, *key};
+  pending_takeovers_.erase(get_ownership(query.question));
+  if (try_answer_takeover(pending)) return;
+  expire_pending_queries();
+  pending_takeovers_[get_ownership(query.question)] = pending;
+}
+
+bool StatusResponder::try_answer_takeover(const PendingTakeover& pending) {
+  // An owner that runs has just committed the fence.
+  constexpr Duration kMaxOwnerSilence = 250ms;
+  const StatusQuestion& question = pending.query.question;
+  ReplicatedStore& store = context_.use_replicated_store();
+  const TakeoverResult result = store.request_takeover({get_ownership(question), pending.query.ticket_epoch,
+                                                        std::bit_cast<std::uint64_t>(question.challenge)});
+  if (result.kind == TakeoverResult::Kind::kPending) return false;
+  TakeoverReplyPacket reply{question,
+                            result.kind,
+                            question.incarnation == store.get_incarnation() ||
+                                store.is_owner_active(question.incarnation, kMaxOwnerSilence),
+                            result.epoch,
+                            result.log,
+                            result.first_position};
+  if (result.kind == TakeoverResult::Kind::kContinued) {
+    reply.masked_status_key =
+        mask_status_key(result.status_key, pending.key, {question.connection, result.epoch, result.log});
+    reply.group = select_member_addresses(context_.config, result.group, pending.source);
+  }
+  context_.send_cleartext(pending.source, encode_with_mac(pending.key, reply));
+  ++context_.statistics.status_queries_answered;
+  return true;
+}
+
+void StatusResponder::expire_pending_queries() {
+  if (context_.now < pending_expiry_time_ &&
+      pending_queries_.size() + pending_takeovers_.size() < kMaxPendingQueryCount)
+    return;
+  pending_queries_.clear();
+  pending_takeovers_.clear();
+  pending_expiry_time_ = context_.now + kPendingQueryLifetime;
 }
 
 // A client whose own machine or path is slow asks for a fence at any time, so its timeout proves nothing.
@@ -74,6 +117,9 @@ QueryKind StatusResponder::select_query_kind(const GroupQueryPacket& query) cons
 }
 
 void StatusResponder::handle_decision(const OwnershipId& ownership) {
+  if (const auto takeover = pending_takeovers_.find(ownership);
+      takeover != pending_takeovers_.end() && try_answer_takeover(takeover->second))
+    pending_takeovers_.erase(takeover);
   const auto entry = pending_queries_.find(ownership);
   if (entry == pending_queries_.end()) return;
   const DeliveryAnswer answer = find_answer(entry->second.query.question, QueryKind::kProbe);

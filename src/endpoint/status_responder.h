@@ -13,15 +13,19 @@ class StatusResponder {
 
   void handle_query(const SocketAddress& source, const StatusQueryPacket& query);
   void handle_query(const SocketAddress& source, const GroupQueryPacket& query);
+  void handle_query(const SocketAddress& source, const TakeoverQueryPacket& query);
   // Answers the pending query about `ownership`, so that its client need not wait for a repetition.
   void handle_decision(const OwnershipId& ownership);
 
  private:
-  struct PendingQuery {
+  template <typename Query>
+  struct Pending {
     SocketAddress source;
-    GroupQueryPacket query;
+    Query query;
     Secret key;
   };
+  using PendingQuery = Pending<GroupQueryPacket>;
+  using PendingTakeover = Pending<TakeoverQueryPacket>;
 
   // The status key, if `query` is authentic.
   std::optional<Secret> authenticate_query(const auto& query);
@@ -29,10 +33,14 @@ class StatusResponder {
   ServerConnection* find_owner(const StatusQuestion& question) const;
   DeliveryAnswer find_answer(const StatusQuestion& question, QueryKind kind, Duration failover_timeout = {});
   void send_reply(const PendingQuery& pending, const DeliveryAnswer& answer);
+  // Returns false, and sends nothing, while the result is pending.
+  bool try_answer_takeover(const PendingTakeover& pending);
+  void expire_pending_queries();
 
   EndpointContext& context_;
   ConnectionTable& table_;
   absl::btree_map<OwnershipId, PendingQuery> pending_queries_;
+  absl::btree_map<OwnershipId, PendingTakeover> pending_takeovers_;
   TimePoint pending_expiry_time_;
 };
 

@@ -135,7 +135,7 @@ void OwnershipTable::apply_end(std::uint64_t index, const OwnershipKey& key, Own
 void OwnershipTable::apply_session(const OwnershipKey& key, const SessionRecord& record) {
   if (!find_row(key)) return;
   OwnershipRow& row = *rows_.find_row(key);
-  if (record.kind == SessionRecord::Kind::kEnd || record.account.empty()) {
+  if (record.kind == SessionRecord::Kind::kEnd || (record.account.empty() && record.handoff_target.empty())) {
     // Only a resume needs to know that the session has ended.
     row.session = row.state ? std::make_unique<SessionRow>() : nullptr;
     return;
@@ -144,7 +144,7 @@ void OwnershipTable::apply_session(const OwnershipKey& key, const SessionRecord&
       std::make_unique<SessionRow>(SessionRow{std::string(record.account),
                                               record.cause,
                                               {record.handoff_target.begin(), record.handoff_target.end()}});
-  if (row.has_ended()) interrupted_sessions_.push_back(key);
+  if (row.has_ended() && row.has_open_session()) interrupted_sessions_.push_back(key);
 }
 
 void OwnershipTable::index_account(const OwnershipKey& key, const OwnershipRow& row) {

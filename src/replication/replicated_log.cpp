@@ -18,6 +18,7 @@
 #include "ownership/history_scanner.h"
 #include "replication/resume_coordinator.h"
 #include "replication/session_closer.h"
+#include "replication/takeover_coordinator.h"
 
 namespace hst {
 
@@ -142,6 +143,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
         locator.run_tick();
       }
       if (is_tick) sessions.run_tick();
+      if (is_tick) takeovers.run_tick();
       owner.run_update(is_tick);
       accounts.run_update(is_tick);
       registry.run_update(is_tick);
@@ -179,6 +181,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   ResumeCoordinator resumes{context, registry, owner};
   AccountService accounts{{config, context.incarnation, schedule, peers, context.nodes, selector.get_ring(),
                            registry, owner, consensus.report_event}};
+  TakeoverCoordinator takeovers{context, registry, locator, resumes};
   SessionCloser sessions{context, registry, owner};
   MemberLagMonitor lag_monitor{config.member_timeout};
   RepairAdapter repair_adapter{context, selector};
@@ -255,6 +258,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
               resumes.handle_reply(reply);
               sessions.handle_reply(reply);
             },
+            [&](const TakeoverQuery& query) { takeovers.handle_query(sender, query); },
+            [&](const TakeoverReply& reply) { takeovers.handle_reply(reply); },
             [&](const SessionQuery& query) { sessions.handle_query(sender, query.query); },
             [&](const AccountMessage& account) { accounts.handle_message(sender.get_name(), account.data); },
             [&](const DrainReport& report) { drain_witness.handle_report(sender, report); },
@@ -577,6 +582,10 @@ DeliveryAnswer ReplicatedLog::answer_query(const OwnershipId& ownership, Observe
 bool ReplicatedLog::is_owner_active(Incarnation log, Duration max_age) const {
   const HeldLog* held_log = implementation_->registry.find_log(log);
   return held_log != nullptr && held_log->is_owner_active(max_age);
+}
+
+TakeoverResult ReplicatedLog::request_takeover(const TakeoverRequest& request) {
+  return implementation_->takeovers.request_takeover(request);
 }
 
 ResumeResult ReplicatedLog::request_resume(const ResumeRequest& request) {

@@ -60,8 +60,10 @@ ResumeResult ResumeCoordinator::claim_ownership(const ResumeRequest& request, At
     if (recorded->epoch >= SessionCloser::kFirstEpoch)
       return ResumeDenied{"the session has ended, by resume_timeout or by an operator's disconnect"};
     // A delayed first attempt must not fence the second one.
-    if (recorded->epoch >= request.epoch) return ResumeDenied{"a later resume has superseded this one"};
-    const std::optional<bool> is_replaceable = fence_successor(request.predecessor, *recorded, attempt);
+    if (recorded->epoch >= request.epoch)
+      return ResumeDenied{"a later takeover or resume has superseded this one", ReasonCode::kSuperseded};
+    const std::optional<bool> is_replaceable =
+        recorded->is_takeover() ? true : fence_successor(request.predecessor, *recorded, attempt);
     if (!is_replaceable) return ResumePending{};
     if (!*is_replaceable) return ResumeDenied{"an earlier resume may have continued the connection"};
     replaced_epoch = recorded->epoch;

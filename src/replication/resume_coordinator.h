@@ -16,6 +16,8 @@ class ResumeCoordinator {
       : context_(context), registry_(registry), owner_(owner) {}
 
   ResumeResult request_resume(const ResumeRequest& request);
+  // Fences the successor that `query` names.
+  SuccessorReply make_reply(const SuccessorQuery& query);
   void handle_query(Peer& sender, const SuccessorQuery& query);
   void handle_reply(const SuccessorReply& reply);
   void run_update();
@@ -35,7 +37,6 @@ class ResumeCoordinator {
   // Whether `successor` was fenced before its activation. Empty while that is pending.
   std::optional<bool> fence_successor(const OwnershipId& predecessor, const Successor& successor,
                                       Attempt& attempt);
-  SuccessorReply make_reply(const SuccessorQuery& query);
   void set_deadline(const OwnershipId& predecessor, Attempt& attempt, TimePoint deadline);
 
   GroupContext& context_;

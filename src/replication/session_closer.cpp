@@ -4,20 +4,13 @@
 
 #include <algorithm>
 
+#include "replication/possible_successor.h"
+
 namespace hst::replication {
 namespace {
 
 // The queries of one tick then fill a link with less than 100 KiB.
 constexpr std::size_t kMaxSessionQueryCount = 1024;
-
-// A client resumes only after it has fenced the target of a handoff, so a recorded successor supersedes that.
-std::optional<Successor> find_possible_successor(const OwnershipRow& row) {
-  if (row.successor) return *row.successor;
-  if (row.session->handoff_target.empty()) return std::nullopt;
-  Successor target;
-  core::Reader(row.session->handoff_target).read(target);
-  return target;
-}
 
 // The code of a client's close follows the target of the handoff during which it arrived.
 ReasonCode decode_reason_code(const SessionRow& session) {
@@ -60,8 +53,10 @@ std::size_t SessionCloser::request_end(std::string_view account) {
     const HeldLog& log = *registry_.find_log(ownership.incarnation);
     const std::optional<std::size_t> slot = log.get_group().get_local_slot();
     if (!is_responsible_for(log) || !slot) continue;
+    const std::optional<Successor> successor = find_possible_successor(*row);
     // The owner's node has the first slot.
-    if (*slot == 0 && !task.request_epoch && row->state && !find_possible_successor(*row)) ++session_count;
+    if (*slot == 0 && !task.request_epoch && row->state && (!successor || successor->is_takeover()))
+      ++session_count;
     task.request_epoch = get_successor_epoch(*row);
     context_.schedule.request_tick();
   }
@@ -132,7 +127,7 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
     task.due_time =
         now + ((successor || row->state) && !has_client_closed ? context_.config.resume_timeout : 0s);
     task.successor = successor;
-    task.is_successor_void = false;
+    task.is_successor_void = successor && successor->is_takeover();
   }
   // A later successor gets its full time, or the members would fence each other's resumes for ever.
   if (task.request_epoch == get_successor_epoch(*row) ||

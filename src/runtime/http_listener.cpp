@@ -23,6 +23,8 @@ constexpr std::size_t kMaxHttpRequestSize = 8192;
 constexpr int kAcceptBatchSize = 16;
 constexpr Duration kAcceptInterval = std::chrono::milliseconds{10};
 
+}  // namespace
+
 OwnedDescriptor open_listening_socket(const SocketAddress& address) {
   sockaddr_storage storage{};
   const unsigned size = to_sockaddr(address, storage);
@@ -36,8 +38,6 @@ OwnedDescriptor open_listening_socket(const SocketAddress& address) {
   }
   return listener;
 }
-
-}  // namespace
 
 HttpListener::HttpListener(EventLoop& loop, std::string address, RequestHandler handler)
     : loop_(loop), address_(std::move(address)), handler_(std::move(handler)) {

@@ -13,6 +13,9 @@ namespace hst::runtime {
 inline constexpr std::string_view kHttpOk = "200 OK";
 inline constexpr std::string_view kHttpUnavailable = "503 Service Unavailable";
 
+// A non-blocking TCP socket. Throws Error.
+OwnedDescriptor open_listening_socket(const SocketAddress& address);
+
 struct HttpResponse {
   std::string_view status;
   std::string text;

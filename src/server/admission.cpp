@@ -33,17 +33,33 @@ void Admission::read_logon(SessionHost& host) try {
                         {ReasonCode::kProtocolViolation, "the stream does not start with a logon request"});
   }
 
+  const auto identity = client_identities_.extract(host.handle);
+  AuthenticationRequest authentication{std::string{request->token},
+                                       context_.endpoint.get_info(host.handle).value().peer_address,
+                                       identity ? identity.mapped() : PeerIdentity{}};
+  const EdgeLogon::Kind kind = request->edge.value_or(EdgeLogon{}).kind;
+  if (request->edge) {
+    if (!is_edge(authentication.client_identity, context_.settings))
+      return reject_logon(host,
+                          "only a certificate that [node] edges names may send an edge's logon request");
+    authentication.client_address = request->edge->client_address;
+    authentication.client_identity = {};
+  }
+
   host.phase = SessionPhase::kAuthenticating;
   set_logon_timeout(host, "the authentication did not finish within logon_timeout");
-  const auto identity = client_identities_.extract(host.handle);
-  authenticator_->authenticate_logon(
-      {std::string{request->token}, context_.endpoint.get_info(host.handle).value().peer_address,
-       identity ? identity.mapped() : PeerIdentity{}},
-      [weak_results = std::weak_ptr{results_}, handle = host.handle, size = parsed.size,
-       parameters = request->parameters](AuthenticationResult result) {
-        if (const auto results = weak_results.lock())
-          results->push_back({handle, size, {parameters.begin(), parameters.end()}, std::move(result)});
-      });
+  const auto add_result = [weak_results = std::weak_ptr{results_}, handle = host.handle, size = parsed.size,
+                           parameters = request->parameters, kind](AuthenticationResult result) {
+    if (const auto results = weak_results.lock()) {
+      results->push_back({handle,
+                          size,
+                          {parameters.begin(), parameters.end()},
+                          std::move(result),
+                          kind == EdgeLogon::Kind::kVerification});
+    }
+  };
+  if (kind == EdgeLogon::Kind::kAccount) return add_result(Authenticated{authentication.token});
+  authenticator_->authenticate_logon(authentication, add_result);
 } catch (...) {
   log_session_problem(context_, host, "authenticator failed", describe_current_exception());
   reject_logon(host, "the authenticator failed");
@@ -92,6 +108,10 @@ void Admission::apply_result(SessionHost& host, Result& result) {
               std::move(authenticated->attributes)};
   if (is_valid_account(logon.account)) host.state.account = logon.account;
   if (const std::optional<Reason> reason = check_logon(host, logon)) return reject_logon(host, *reason);
+  if (result.is_verification) {
+    host.state.account.clear();
+    return end_logon(host, {.account_digest = compute_account_digest(logon.account)}, "the token is valid");
+  }
   // The record has no payload, because the request contains a credential.
   if (context_.endpoint.consume(host.handle, result.request_size) != Status::kOk) return;
 
@@ -121,11 +141,15 @@ void Admission::reject_logon(SessionHost& host, Reason reason) {
   if (reason.text.empty()) reason.text = to_string(reason.code);
   ++context_.metrics.rejected_logon_count;
   log_session_problem(context_, host, "logon rejected", reason.text);
+  end_logon(host, {reason.text}, reason);
+}
+
+void Admission::end_logon(SessionHost& host, const LogonReply& reply, const Reason& reason) {
   context_.timers.cancel_timer(host.timer);
   host.phase = SessionPhase::kClosing;
-  Bytes reply;
-  append_logon_reply(reply, {reason.text});
-  if (context_.endpoint.write(host.handle, reply).size == reply.size()) {
+  Bytes message;
+  append_logon_reply(message, reply);
+  if (context_.endpoint.write(host.handle, message).size == message.size()) {
     context_.endpoint.record_session_end(host.handle, CloseCause::kClosedLocally, reason.code);
     context_.endpoint.close(host.handle, reason);
   } else {

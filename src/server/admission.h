@@ -2,6 +2,7 @@
 
 #include <deque>
 
+#include "hst/logon.h"
 #include "server/handoff_scheduler.h"
 
 namespace hst::server {
@@ -29,10 +30,12 @@ class Admission {
     std::size_t request_size = 0;
     Bytes parameters;
     AuthenticationResult result;
+    bool is_verification = false;
   };
 
   void set_logon_timeout(SessionHost& host, const char* reason_text);
   void apply_result(SessionHost& host, Result& result);
+  void end_logon(SessionHost& host, const LogonReply& reply, const Reason& reason);
   std::optional<Reason> check_logon(const SessionHost& host, const Logon& logon) const;
 
   const Context& context_;

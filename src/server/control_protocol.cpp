@@ -143,16 +143,21 @@ bool has_complete_log_group(const NodeStatus& status) {
          (replication.can_commit && current_count == std::ssize(replication.members));
 }
 
-bool is_operator(const PeerIdentity& peer, const ServerSettings& settings) {
+static bool is_named_client(const PeerIdentity& peer, const std::vector<std::string>& names) {
   return peer.role == PeerRole::kClient &&
-         std::ranges::any_of(settings.operators,
-                             [&](const std::string& name) { return peer.has_name(name); });
+         std::ranges::any_of(names, [&](const std::string& name) { return peer.has_name(name); });
+}
+
+bool is_operator(const PeerIdentity& peer, const ServerSettings& settings) {
+  return is_named_client(peer, settings.operators);
 }
 
 bool may_read_feed(const PeerIdentity& peer, const ServerSettings& settings) {
-  const auto has_name = [&](const std::string& name) { return peer.has_name(name); };
-  return is_operator(peer, settings) ||
-         (peer.role == PeerRole::kClient && std::ranges::any_of(settings.consumers, has_name));
+  return is_operator(peer, settings) || is_named_client(peer, settings.consumers);
+}
+
+bool is_edge(const PeerIdentity& peer, const ServerSettings& settings) {
+  return is_named_client(peer, settings.edges);
 }
 
 std::string_view get_request_type(const ControlRequest& request) {

@@ -237,7 +237,10 @@ void SessionRunner::activate_session(SessionHost& host) {
   if (std::exchange(host.state.logon, nullptr)) {
     host.activation_cause = ActivationCause::kLogon;
     Bytes reply;
-    append_logon_reply(reply, {});
+    const bool is_from_edge =
+        context_.endpoint.get_info(host.handle).value_or(ConnectionInfo{}).allows_takeover;
+    append_logon_reply(reply, {.account_digest = is_from_edge ? compute_account_digest(host.state.account)
+                                                              : AccountDigest{}});
     host.state.output.append_bytes(reply);
   }
   host.complete_output_size = host.state.output.get_size();

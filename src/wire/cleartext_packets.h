@@ -8,6 +8,9 @@
 namespace hst {
 constexpr DeliveryState get_last_enumerator(DeliveryState) { return DeliveryState::kDelivered; }
 constexpr QueryKind get_last_enumerator(QueryKind) { return QueryKind::kFence; }
+constexpr TakeoverResult::Kind get_last_enumerator(TakeoverResult::Kind) {
+  return TakeoverResult::Kind::kTakenOver;
+}
 }  // namespace hst
 
 namespace hst::core {
@@ -117,8 +120,33 @@ struct GroupReplyPacket {
   HST_WIRE_FIELDS(question, queried_version, member_index, state, end_offset, newer_group, mac)
 };
 
-using CleartextPacket = std::variant<HandshakePacket, RetryPacket, StatusQueryPacket, StatusReplyPacket,
-                                     GroupQueryPacket, GroupReplyPacket, BusyPacket>;
+// To a member of a log group, about a fenced ownership. The question's challenge identifies the requester.
+struct TakeoverQueryPacket {
+  static constexpr std::uint8_t kType = 0x87;
+  StatusQuestion question;
+  Epoch ticket_epoch;
+  MacField mac{};
+  HST_WIRE_FIELDS(question, ticket_epoch, mac)
+};
+
+// A TakeoverResult that is not pending.
+struct TakeoverReplyPacket {
+  static constexpr std::uint8_t kType = 0x88;
+  StatusQuestion question;
+  TakeoverResult::Kind kind{};
+  bool is_owner_active = false;
+  Epoch epoch;
+  Incarnation log;
+  std::uint64_t first_position = 0;
+  Secret masked_status_key{};  // See mask_status_key().
+  LogGroup group;
+  MacField mac{};
+  HST_WIRE_FIELDS(question, kind, is_owner_active, epoch, log, first_position, masked_status_key, group, mac)
+};
+
+using CleartextPacket =
+    std::variant<HandshakePacket, RetryPacket, StatusQueryPacket, StatusReplyPacket, GroupQueryPacket,
+                 GroupReplyPacket, BusyPacket, TakeoverQueryPacket, TakeoverReplyPacket>;
 
 template <WireMessage PacketType>
 Bytes encode_cleartext_packet(const PacketType& packet) {

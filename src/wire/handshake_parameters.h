@@ -17,6 +17,7 @@ enum class Capability : std::uint32_t {
   kNoReplicatedStore = 1 << 8,  // Only on a peer link: the server ignores StoreMessages.
   kCongestionReports = 1 << 9,  // TrainLossFrame and CongestedFrame.
   kResumeKeys = 1 << 10,        // ResumeKeysFrame.
+  kTakeover = 1 << 15,          // Only a client's: ConnectOptions::allows_takeover.
 };
 
 struct Capabilities {

@@ -18,6 +18,8 @@ std::size_t get_max_encoded_size(const Value& value) {
         value.get_fields());
   } else if constexpr (requires { value.has_value(); }) {
     return 1 + (value ? get_max_encoded_size(*value) : 0);
+  } else if constexpr (std::is_same_v<Value, LogGroup>) {
+    return (2 + value.members.size()) * (2 * kMaxVarintSize + kMaxNameSize + sizeof(SocketAddress));
   } else if constexpr (!std::ranges::range<Value>) {
     static_assert(std::is_trivially_copyable_v<Value>);
     return kMaxVarintSize + (sizeof(Value) > sizeof(std::uint64_t) ? sizeof(Value) : 0);

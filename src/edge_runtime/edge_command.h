@@ -1,0 +1,9 @@
+#pragma once
+
+#include "support/command.h"
+
+namespace hst::edge {
+
+Command make_edge_command();
+
+}  // namespace hst::edge

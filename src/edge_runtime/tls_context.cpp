@@ -1,0 +1,53 @@
+#include "edge_runtime/tls_context.h"
+
+#include <fmt/core.h>
+
+namespace hst::edge {
+namespace {
+
+TlsContext create_context() {
+  TlsContext context{SSL_CTX_new(TLS_method())};
+  require_success(context && SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) &&
+                      SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM:ECDHE+CHACHA20"),
+                  "cannot create a TLS context");
+  SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
+  // The two buffers of an idle connection would take 34 KiB.
+  SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE |
+                                      SSL_MODE_ACCEPT_MOVING_WRITE_BUFFER);
+  SSL_CTX_set_read_ahead(context.get(), 1);
+  // A terminal reconnects when its edge is lost, and no other edge could resume its TLS session.
+  SSL_CTX_set_session_cache_mode(context.get(), SSL_SESS_CACHE_OFF);
+  SSL_CTX_set_num_tickets(context.get(), 0);
+  SSL_CTX_set_default_passwd_cb(context.get(), [](char*, int, int, void*) { return -1; });
+  return context;
+}
+
+void require_authority(SSL_CTX& context, const std::filesystem::path& path) {
+  require_success(SSL_CTX_load_verify_file(&context, path.c_str()),
+                  fmt::format("{} must contain the PEM certificates of authorities", path.string()));
+  SSL_CTX_set_verify(&context, SSL_VERIFY_PEER | SSL_VERIFY_FAIL_IF_NO_PEER_CERT, nullptr);
+  X509_STORE_set_flags(SSL_CTX_get_cert_store(&context), X509_V_FLAG_PARTIAL_CHAIN);
+}
+
+}  // namespace
+
+TlsContext create_server_context(const std::filesystem::path& certificate_file,
+                                 const std::filesystem::path& key_file,
+                                 const std::filesystem::path& client_authority_file) {
+  TlsContext context = create_context();
+  require_success(SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()),
+                  fmt::format("{} must contain the edge's PEM certificate chain", certificate_file.string()));
+  require_success(SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) &&
+                      SSL_CTX_check_private_key(context.get()),
+                  fmt::format("{} must contain that certificate's unencrypted PEM key", key_file.string()));
+  if (!client_authority_file.empty()) require_authority(*context, client_authority_file);
+  return context;
+}
+
+TlsContext create_client_context(const std::filesystem::path& authority_file) {
+  TlsContext context = create_context();
+  require_authority(*context, authority_file);
+  return context;
+}
+
+}  // namespace hst::edge
