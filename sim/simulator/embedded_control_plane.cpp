@@ -50,6 +50,7 @@ struct Party {
   std::string name;
   std::uint32_t index = 0;
   TimePoint due_time = kNever;
+  bool is_paused = false;
   std::deque<std::tuple<TimePoint, SocketAddress, Bytes>> inbox;  // With the arrival times and the sources.
 };
 
@@ -111,8 +112,8 @@ class PartyNetwork {
     std::array<std::uint8_t, kMaxDatagramSize> buffer;
     while (const std::optional<Transmit> transmit = endpoint.poll_transmit(buffer)) {
       const auto entry = parties_.find(get_party_index(transmit->destination));
-      if (entry == parties_.end() || cut_names.contains(party.name) ||
-          cut_names.contains(entry->second->name))
+      if (entry == parties_.end() || party.is_paused || entry->second->is_paused ||
+          cut_names.contains(party.name) || cut_names.contains(entry->second->name))
         continue;
       Party& receiver = *entry->second;
       receiver.inbox.emplace_back(now + delay, make_party_address(party.index),
@@ -218,6 +219,7 @@ class NodeParty final : public ClientParty, public EmbeddedNode {
 
   LogRecordStore& get_log_records() { return log_records_; }
   SpanRecordStore& get_span_records() { return span_records_; }
+  void set_paused(bool is_process_paused) override { is_paused = is_process_paused; }
   bool is_fresh() const override { return client_.is_saved_view_fresh(); }
   controller::NodeClient& get_client() override { return client_; }
   void handle_event(const Event& event) override { client_.get_client().handle_event(event); }

@@ -15,12 +15,14 @@ namespace hst::sim {
 // What happens to the controller's store between a crash and the restart.
 enum class StoreDamage : std::uint8_t { kNone, kErased, kStale };
 
-// The part of one process that talks to the controller. It also runs while that process is paused.
+// The part of one process that talks to the controller.
 class EmbeddedNode {
  public:
   // Until then the driver must not run the log, because a real node opens it only after its fresh read.
   virtual bool is_fresh() const = 0;
   virtual controller::NodeClient& get_client() = 0;
+  // Its link is cut meanwhile.
+  virtual void set_paused(bool is_process_paused) = 0;
 
  protected:
   ~EmbeddedNode() = default;

@@ -90,10 +90,14 @@ void Controller::accept_link(ConnectionHandle handle, const PeerIdentity& identi
 void Controller::reset_link(ClientLink& link) {
   if (term_) {
     const ConnectionHandle handle = link.channel.get_handle();
-    if (term_->publisher.find_node_link(link.get_node_name()) == &link)
-      term_->spans.handle_disconnection(link.get_node_name(), timers_.get_time());
+    const bool was_newest = term_->publisher.find_node_link(link.get_node_name()) == &link;
     term_->publisher.remove_link(link);
-    term_->link_keys.remove_link(link);
+    if (was_newest) {
+      term_->spans.handle_disconnection(link.get_node_name(), timers_.get_time());
+      // The process that has ended may have been a clone.
+      if (const ClientLink* other = term_->publisher.find_node_link(link.get_node_name()))
+        forward_report(*other);
+    }
     term_->released_views.cancel_request(link);
     term_->waiting_handles.erase(handle);
     std::erase_if(term_->commands, [&](const QueuedCommand& command) { return command.handle == handle; });
@@ -103,6 +107,7 @@ void Controller::reset_link(ClientLink& link) {
   link.subscription = {};
   link.is_view_merged = false;
   link.announced_delay.clear();
+  link.holder_report.reset();
 }
 
 void Controller::close_link_if_rejected(ClientLink& link) {
@@ -168,8 +173,9 @@ void Controller::handle_message(ClientLink& link, Message message) {
                      term_->link_keys.add_node(link, presentation.secret);
                  },
                  [&](HolderReport& report) {
-                   if (term_->publisher.find_node_link(link.get_node_name()) == &link)
-                     term_->spans.handle_report(link.get_node_name(), std::move(report), timers_.get_time());
+                   validate_report(report);
+                   link.holder_report.emplace(std::move(report), timers_.get_time());
+                   if (term_->publisher.find_node_link(link.get_node_name()) == &link) forward_report(link);
                  },
                  [](const auto&) { throw_invalid_input("only a controller may send this message"); }},
       message);
@@ -411,6 +417,12 @@ void Controller::run_due_work() {
   if (std::exchange(term_->has_new_input, false)) start_batch();
   if (has_span_changes && term_keeper_.is_idle()) term_keeper_.commit_changes([this] { finish_batch({}); });
   if (term_keeper_.is_idle()) term_keeper_.renew_term_if_due();
+}
+
+void Controller::forward_report(const ClientLink& link) {
+  if (!link.holder_report) return;
+  const auto& [report, arrival_time] = *link.holder_report;
+  term_->spans.handle_report(link.get_node_name(), report, arrival_time, timers_.get_time());
 }
 
 bool Controller::plan_spans() {

@@ -120,6 +120,7 @@ class Controller {
   // Returns whether the subscription may be answered.
   bool register_process(const ClientLink& link);
   void update_verification();
+  void forward_report(const ClientLink& link);
   // Returns whether it has staged changes.
   bool plan_spans();
   void start_batch();

@@ -15,6 +15,8 @@ struct ClientLink {
   Subscribe subscription;       // Its `id` is zero without one.
   bool is_view_merged = false;  // The store has the records of the view with `subscription.version`.
   std::string announced_delay;
+  // With its arrival time. It counts while this is the node's newest subscription.
+  std::optional<std::pair<HolderReport, TimePoint>> holder_report;
 
   // Empty unless a node has subscribed.
   const std::string& get_node_name() const { return subscription.process.name; }

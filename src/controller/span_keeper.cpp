@@ -9,6 +9,16 @@
 namespace hst::controller {
 namespace {
 
+TimePoint add_delay(TimePoint time, Duration delay) {
+  // A later deadline only wakes the controller in vain, and does not overflow.
+  constexpr Duration kMaxDelay = std::chrono::hours{24};
+  return time + std::min(delay, kMaxDelay);
+}
+
+}  // namespace
+
+// --- Input ---
+
 void validate_report(const HolderReport& report) {
   // Bounds the sums of sizes.
   constexpr std::uint64_t kMaxSpanSize = std::uint64_t{1} << 42;
@@ -29,21 +39,11 @@ void validate_report(const HolderReport& report) {
         "a holder's replica_count and retention_age must be positive, and repair_delay not negative");
 }
 
-TimePoint add_delay(TimePoint time, Duration delay) {
-  // A later deadline only wakes the controller in vain, and does not overflow.
-  constexpr Duration kMaxDelay = std::chrono::hours{24};
-  return time + std::min(delay, kMaxDelay);
-}
-
-}  // namespace
-
-// --- Input ---
-
-void SpanKeeper::handle_report(const std::string& node_name, HolderReport report, TimePoint now) {
-  validate_report(report);
+void SpanKeeper::handle_report(const std::string& node_name, HolderReport report, TimePoint arrival_time,
+                               TimePoint now) {
   const NodeRecord* member = state_.find_member(node_name);
   if (member == nullptr) return;
-  clock_.add_sample(node_name, member->node.failure_domain, report.time, now);
+  clock_.add_sample(node_name, member->node.failure_domain, report.time, arrival_time);
   HolderNode& node = table_.get_node(node_name);
   const bool was_available = node.is_available();
   const bool was_connected = std::exchange(node.is_connected, true);

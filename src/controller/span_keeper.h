@@ -6,6 +6,9 @@
 
 namespace hst::controller {
 
+// Throws Error if `report` is malformed.
+void validate_report(const HolderReport& report);
+
 // One term's management of the spans: it collects the holders' reports, and runs the planners on the spans
 // that those or a commit have affected. It performs no I/O and reads no clock.
 class SpanKeeper {
@@ -16,8 +19,9 @@ class SpanKeeper {
   // `state` must outlive the keeper.
   SpanKeeper(const ClusterState& state, TimePoint now) : state_(state), table_(now) {}
 
-  // From the node's newest subscription, after its fresh read. Throws Error if `report` is malformed.
-  void handle_report(const std::string& node_name, HolderReport report, TimePoint now);
+  // From the node's newest subscription, after its fresh read. It has passed validate_report().
+  void handle_report(const std::string& node_name, HolderReport report, TimePoint arrival_time,
+                     TimePoint now);
   // That subscription has ended, or a newer one has replaced it.
   void handle_disconnection(const std::string& node_name, TimePoint now);
 

@@ -62,7 +62,7 @@ class SpanKeeperTest : public testing::Test {
     HolderReport report = reports.at(name);
     report.version_number = state.get_view().version.number;
     report.time = kStartTime + now.time_since_epoch() + clock_offsets[name];
-    keeper->handle_report(name, std::get<HolderReport>(decode_message(encode_message(report))), now);
+    keeper->handle_report(name, std::get<HolderReport>(decode_message(encode_message(report))), now, now);
   }
   void send_report(const std::string& name) {
     submit_report(name);
@@ -138,7 +138,7 @@ TEST_F(SpanKeeperTest, HolderIsRemovedOnlyAfterAReportThatIncludesItsReplacement
   outdated_report.time = kStartTime + now.time_since_epoch();
   set_state("a", MemberState::kDraining);
   ASSERT_EQ(list_names(), "abcd");
-  keeper->handle_report("d", outdated_report, now);
+  keeper->handle_report("d", outdated_report, now, now);
   EXPECT_FALSE(run_keeper());
   reports.at("d").missing_ranges = {{kLog, 9, 10}};
   send_report("d");
@@ -224,13 +224,12 @@ TEST_F(SpanKeeperTest, MergeAddsHoldersAndRestoresNoExpiredSpan) {
 }
 
 TEST_F(SpanKeeperTest, MalformedReportIsRefused) {
-  start_cluster(3);
   const HolderReport test_cases[] = {{.missing_ranges = {{kLog, 5, 9}, {kLog, 8, 12}}, .replica_count = 3},
                                      {.missing_ranges = {{kLog, 5, 5}}, .replica_count = 3},
                                      {.unrecorded_spans = {{{kLog, 5, 4}}}, .replica_count = 3},
                                      {.replica_count = 3, .retention_age = -1s},
                                      {.replica_count = 0}};
-  for (const HolderReport& report : test_cases) EXPECT_THROW(keeper->handle_report("a", report, now), Error);
+  for (const HolderReport& report : test_cases) EXPECT_THROW(validate_report(report), Error);
   EXPECT_THROW(decode_message(R"({"type":"holder_report","missing_ranges":[[1]]})"), Error);
 }
 

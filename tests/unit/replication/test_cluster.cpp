@@ -297,6 +297,9 @@ void TestCluster::deliver_messages(PeerLinkId id, Link& link) {
 }
 
 void TestCluster::run_step() {
+  for (Process& process : processes_) {
+    if (process.log) process.node->set_paused(process.is_paused);
+  }
   control_plane_.run_due_work();
   for (Process& process : processes_) {
     if (!process.is_running() ||
