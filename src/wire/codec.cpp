@@ -7,14 +7,20 @@ void Writer::report_overflow(std::size_t count) const {
                       fmt::format("size={} plus count={} exceeds capacity={}", size_, count, buffer_.size()));
 }
 
+// The loop changes no member, because the input's bytes could alias it.
 std::uint64_t Reader::read_varint(std::uint64_t maximum) {
+  constexpr std::size_t kMaxSize = 10;  // The last of these bytes has one bit.
+  const ByteView bytes = input_.first(std::min(input_.size(), kMaxSize));
   std::uint64_t value = 0;
-  for (unsigned shift = 0;; shift += 7) {
-    const std::uint64_t byte = read_fixed<1>();
-    if (!require(shift < 63 || byte <= 1)) return 0;
-    value |= (byte & 0x7f) << shift;
-    if (byte < 0x80) return require(value <= maximum) ? value : 0;
+  for (std::size_t index = 0; index < bytes.size(); ++index) {
+    const std::uint64_t byte = bytes[index];
+    value |= (byte & 0x7f) << (7 * index);
+    if (byte >= 0x80) continue;
+    input_ = input_.subspan(index + 1);
+    return require(value <= maximum && (index + 1 < kMaxSize || byte <= 1)) ? value : 0;
   }
+  require(false);
+  return 0;
 }
 
 void Writer::write(const Reason& value) {

@@ -17,6 +17,9 @@ void ChunkWriter::append_entry(const EntryView& entry) {
   if (blocks_.empty() || blocks_.back().data.size() >= kChunkBlockSize) {
     if (!blocks_.empty()) finish_block();
     blocks_.push_back({.range = {info_.range.end}});
+    // A busy log's blocks are allocated once, with room for their last entry.
+    if (blocks_.size() > 1)
+      blocks_.back().data.reserve(kChunkBlockSize + std::min(entry.data.size(), kChunkBlockSize));
   }
   Block& block = blocks_.back();
   const std::size_t previous_size = block.data.size();
@@ -29,7 +32,7 @@ void ChunkWriter::append_entry(const EntryView& entry) {
 
 void ChunkWriter::finish_block() {
   Block& block = blocks_.back();
-  block.data.shrink_to_fit();
+  if (block.data.capacity() - block.data.size() > kChunkBlockSize / 2) block.data.shrink_to_fit();
   block.checksum = compute_checksum(block.data);
 }
 
