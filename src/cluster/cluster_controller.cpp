@@ -48,9 +48,8 @@ ClusterController::Callback require_copied_logs(const ClusterController::Callbac
       const auto* progress = std::get_if<MoveProgress>(&reply);
       if (progress == nullptr || !progress->has_uncopied_logs) continue;
       result.failures[name] =
-          "the connections have moved, but the node's logs were not copied, because replica_count is 1, "
-          "log is false or another drain has --keep-logs. Keep its log directory and drain with --keep-logs, "
-          "or raise replica_count";
+          "the connections have moved, but the node's logs were not copied, because log is false or "
+          "another drain has --keep-logs. Keep its log directory, and drain with --keep-logs";
     }
     callback(result);
   };

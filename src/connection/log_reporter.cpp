@@ -24,7 +24,8 @@ void LogReporter::attach_frames(const EndpointContext& context, Epoch epoch, Cap
   if (context.recorder.get_replicated_store() == nullptr ||
       !client_capabilities.contains(Capability::kLogGroups))
     return;
-  if (context.recorder.is_commit_overdue(context.now))
+  // No other member can answer for a group of one, so its client gains nothing by giving up.
+  if (context.recorder.is_commit_overdue(context.now) && context.find_local_group()->members.size() > 1)
     frames.write_tagged(StallFrame{context.now - context.recorder.get_wait_start_time()});
   if (!is_report_due && !has_welcome) return;
   const LogGroup& group = *context.find_local_group();

@@ -23,7 +23,7 @@ void Consensus::lead_first_term() { role_.emplace<Leader>(context_, group_, Vote
 
 void Consensus::force_quorum(const std::vector<std::string>& running_nodes) {
   group_.force_quorum(running_nodes);
-  if (find_leader()) step_down();
+  if (find_leader() && group_.get_member_count() > 1) step_down();
 }
 
 // The later term releases the followers.

@@ -135,10 +135,6 @@ class PeerTable {
   bool has_lower_replica_count(const Peer& peer) const {
     return peer.replica_count_ > 0 && peer.replica_count_ < local_peer_.replica_count_;
   }
-  // Whether the node's running process keeps one copy of its log, and so joins no group.
-  bool is_unreplicated(const Peer& peer) const {
-    return peer.link_ && network_->is_unreplicated(peer.link_->get_id());
-  }
   // Whether the node has another process than `process`.
   bool is_replaced(const Peer& peer, Incarnation process) const {
     return peer.incarnation_ != Incarnation{} && peer.incarnation_ != process;

@@ -30,11 +30,18 @@ void ReplicaWriter::write_changes(Replica& replica) {
   if ((unsaved.has_state || unsaved.first_index < replica.get_end_index()) && queue_.has_capacity()) {
     write_entries_and_state(replica, id);
   }
-  const std::uint64_t commit_index = std::min(replica.get_commit_index(), unsaved.first_index);
-  if (stored_id_ == id && commit_index > marked_commit_index_) {
-    marked_commit_index_ = commit_index;
-    storage_.mark_committed(id, commit_index);
-  }
+  mark_committed(replica, replica.get_commit_index());
+}
+
+void ReplicaWriter::mark_saved_entries_committed(const Replica& replica) {
+  if (!needs_pass_) mark_committed(replica, replica.get_end_index());
+}
+
+void ReplicaWriter::mark_committed(const Replica& replica, std::uint64_t end_index) {
+  end_index = std::min(end_index, replica.get_unsaved_changes().first_index);
+  if (stored_id_ != get_storage_id(replica) || end_index <= marked_commit_index_) return;
+  marked_commit_index_ = end_index;
+  storage_.mark_committed(*stored_id_, end_index);
 }
 
 void ReplicaWriter::write_entries_and_state(Replica& replica, storage::GenerationId id) {

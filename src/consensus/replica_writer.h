@@ -32,6 +32,8 @@ class ReplicaWriter {
   void adopt_recovered(Replica& replica, std::deque<EarlierGeneration> earlier_generations);
   // Writes all unsaved changes in one submission, or none if the queue is full or needs_pass().
   void write_changes(Replica& replica);
+  // For the leader of a group of one, whose sync is the commit. A crash then leaves no entry in doubt.
+  void mark_saved_entries_committed(const Replica& replica);
   // Call it before `replica` is replaced by one of a later generation.
   void end_generation(const Replica& replica);
   // The replica no longer continues the stored copy, which stays as it is until replace_stored_copy().
@@ -52,6 +54,7 @@ class ReplicaWriter {
     SyncedState state;
   };
 
+  void mark_committed(const Replica& replica, std::uint64_t end_index);
   void write_entries_and_state(Replica& replica, storage::GenerationId id);
 
   storage::GroupStorage& storage_;

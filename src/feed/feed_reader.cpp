@@ -72,9 +72,6 @@ FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, Fe
   if (options.name.size() > core::kMaxNameSize)
     throw Error(ErrorKind::kInvalidArgument,
                 fmt::format("feed: the name's {} bytes exceed {}", options.name.size(), core::kMaxNameSize));
-  if (event_callback_ && replica_count == 1)
-    throw Error(ErrorKind::kInvalidArgument,
-                "feed: a cluster with replica_count=1 records no session events");
   set_cursor_selection(cursor_, options);
   for (auto& [id, position] : cursor_.positions) {
     // Earlier releases marked an abandoned log in this way.

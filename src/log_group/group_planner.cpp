@@ -82,7 +82,7 @@ std::optional<std::vector<Member>> plan_group_without_owner(const storage::Failu
   // group that has no majority without its draining nodes.
   const std::size_t voter_count = count_voters(owner_group);
   const std::size_t min_voter_count =
-      2 * draining_voter_count >= voter_count ? 2 : std::min(domains.get_replica_count(), voter_count);
+      std::min(domains.get_replica_count(), 2 * draining_voter_count >= voter_count ? 2 : voter_count);
   options.erase(options.begin());
   std::erase_if(options,
                 [](const MemberOption& option) { return option.suitability != Suitability::kServing; });

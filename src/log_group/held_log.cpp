@@ -262,6 +262,8 @@ void HeldLog::write_changes() {
   append_chunk_entries();
   writer_.write_changes(replica);
   checkpoint_writer_.run_update(table_, replica, writer_);
+  if (consensus_->find_leader() && get_group().get_member_count() == 1)
+    writer_.mark_saved_entries_committed(replica);
   replica.release_entries(table_.get_index() - 1, context_.config.entry_cache_size);
 }
 

@@ -109,7 +109,9 @@ DeliveryAnswer LogRegistry::answer_query(const OwnershipId& ownership,
   }
   // This node may have lost its disk, so it must not end a query that another member can answer.
   const DeliveryAnswer answer = context_.storage.find_unreplicated_delivery(ownership, positions);
-  return answer.state == DeliveryState::kUnknown ? DeliveryAnswer{DeliveryState::kPending, {}} : answer;
+  return answer.state == DeliveryState::kUnknown && context_.config.replica_count > 1
+             ? DeliveryAnswer{DeliveryState::kPending, {}}
+             : answer;
 }
 
 bool LogRegistry::may_have_expired_rows(Incarnation log) const {

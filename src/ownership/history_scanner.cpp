@@ -9,8 +9,6 @@ namespace {
 constexpr std::size_t kMaxScanCount = 16384;
 // Longer than the interval at which a client or a SessionCloser repeats its query.
 constexpr Duration kScanLifetime = 5s;
-// The first answer counts, so a node that lacks entries leaves the other members this time for theirs.
-constexpr Duration kMissingEntryTimeout = 10s;
 // It limits the reads to about 128 MB/s.
 constexpr Duration kReadInterval = 2ms;
 
@@ -103,7 +101,7 @@ void HistoryScanner::apply_read(const Read& read, const std::vector<storage::Ent
       served_scans.emplace(key, &scan);
     } else if (is_skipped || scan.next_index == range.begin) {
       scan.read_time = now + Schedule::kTickInterval;
-      if (now >= scan.progress_time + kMissingEntryTimeout) scan.answer = {DeliveryState::kUnknown, {}};
+      if (now >= scan.progress_time + missing_entry_timeout_) scan.answer = {DeliveryState::kUnknown, {}};
     }
   }
   // A scan may see entries again that precede its next_index, which leaves the same end_offset.

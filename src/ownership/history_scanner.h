@@ -13,7 +13,9 @@ namespace hst::replication {
 // all scans that have reached its entries.
 class HistoryScanner {
  public:
-  HistoryScanner(LogSource& source, Schedule& schedule) : source_(source), schedule_(schedule) {}
+  // The first answer counts, so a node that lacks entries leaves the other members 10 s for theirs.
+  HistoryScanner(LogSource& source, Schedule& schedule, bool has_other_members = true)
+      : source_(source), schedule_(schedule), missing_entry_timeout_(has_other_members ? 10s : 0s) {}
 
   // Requires that the ownership is fenced. kPending until the scan has finished; the caller repeats the call.
   // kNothing means that the ownership has no record after positions.first. The first call's `positions`
@@ -47,6 +49,7 @@ class HistoryScanner {
 
   LogSource& source_;
   Schedule& schedule_;
+  const Duration missing_entry_timeout_;
   std::map<Incarnation, Scans> scans_;  // By log.
   std::size_t scan_count_ = 0;
   std::optional<Read> read_;

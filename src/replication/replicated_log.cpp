@@ -30,8 +30,8 @@ ReplicatedLogConfig validate_config(ReplicatedLogConfig config) {
   const auto require = [](bool condition, const std::string& message) {
     if (!condition) throw Error(ErrorKind::kInvalidArgument, "replicated log: " + message);
   };
-  require(config.replica_count >= 2 && config.replica_count <= LogGroup::kMaxReplicaCount,
-          fmt::format("replica_count={} is not between 2 and {}", config.replica_count,
+  require(config.replica_count >= 1 && config.replica_count <= LogGroup::kMaxReplicaCount,
+          fmt::format("replica_count={} is not between 1 and {}", config.replica_count,
                       LogGroup::kMaxReplicaCount));
   require(std::ranges::count(config.nodes, config.node_name, &LogNode::name) == 1,
           fmt::format("node_name={} is not in nodes exactly once", config.node_name));
@@ -113,20 +113,6 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     schedule.request_tick();
   }
 
-  // No peer can become a member before it restarts, and a rolling restart would wait for this node first.
-  void require_replicated_peer() {
-    const auto is_unreplicated = [&](const LogNode& node) {
-      return peers.is_unreplicated(peers.get_peer(node.name));
-    };
-    if (selector.get_candidates().empty() || !std::ranges::all_of(selector.get_candidates(), is_unreplicated))
-      return;
-    throw Error(
-        ErrorKind::kInvalidArgument,
-        fmt::format("replicated log: replica_count={}, but the other nodes run with replica_count=1, so this "
-                    "node could not commit. Restore that setting, or stop all nodes and then start them",
-                    config.replica_count));
-  }
-
   // A disk that syncs at once, or a change of role or generation, makes another update due.
   void run_updates() {
     if (!is_attached()) return;
@@ -174,7 +160,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   DrainWitness drain_witness;
   LogRegistry registry{context};
   LogLocator locator{context, registry};
-  HistoryScanner history{group_storage.get_source(), schedule};
+  HistoryScanner history{group_storage.get_source(), schedule,
+                         /*has_other_members=*/config.replica_count > 1};
   SlowMemberDetector slow_members{config.member_timeout};
   MemberSelector selector{context, slow_members};
   LogOwner owner{context, registry, selector};
@@ -207,7 +194,9 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     // Without its memberships a slow disk looks healthy, so owners would replace and select it in turns.
     constexpr Duration kSlowDiskHoldDownTime = 1min;
     const TimePoint now = schedule.get_time();
-    const bool is_sync_hanging = sync_monitor_.observe_commit(group_storage.find_running_commit(), now);
+    // With one copy nobody can take over, so the connections wait for the disk.
+    const bool is_sync_hanging =
+        config.replica_count > 1 && sync_monitor_.observe_commit(group_storage.find_running_commit(), now);
     if (is_sync_hanging) hold_down_end_time_ = now + kSlowDiskHoldDownTime;
     peers.set_local_health(
         {now < hold_down_end_time_ ? std::max(node_state, LogNodeState::kDraining) : node_state,
@@ -505,7 +494,11 @@ std::uint64_t ReplicatedLog::submit_batch() {
 std::uint64_t ReplicatedLog::poll_committed_position() {
   implementation_->run_updates();
   const LogOwner& owner = implementation_->owner;
-  if (!owner.is_established()) implementation_->require_replicated_peer();
+  // No other member can continue the log.
+  if (implementation_->config.replica_count == 1) {
+    if (const std::optional<std::string> failure = implementation_->group_storage.get_failure())
+      throw Error(ErrorKind::kStorage, *failure);
+  }
   if (!owner.get_failure()) return owner.get_committed_position();
   flush_changes();  // After a forced recovery, no other node knows that the seal is committed.
   throw Error(ErrorKind::kStorage, "replicated log: " + *owner.get_failure());

@@ -67,27 +67,27 @@ std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node
   return expected_name;
 }
 
-namespace {
-
-std::unique_ptr<CommitWorker> try_create_ring_worker(EventLoop& loop, LogFileSystem& file_system,
-                                                     LogWorker::Step step) try {
-  return create_ring_worker(loop, file_system, std::move(step));
-} catch (const Error& error) {
-  log_info("commits use a thread", {{"reason", error.what()}});
-  return nullptr;
+decltype(DeliveryLogConfig::commit_worker_factory) make_commit_worker_factory(EventLoop& loop,
+                                                                              LogFileSystem& file_system) {
+  return [&](LogWorker::Step step) -> std::unique_ptr<CommitWorker> {
+    try {
+      return create_ring_worker(loop, file_system, std::move(step));
+    } catch (const Error& error) {
+      log_info("commits use a thread", {{"reason", error.what()}});
+      return nullptr;
+    }
+  };
 }
 
-std::variant<DeliveryLog, ReplicatedLog> open_log(EventLoop& loop, const NodeSettings& settings,
-                                                  const std::string& name, const DirectoryState& directory,
-                                                  DirectoryWatcher& watcher, LogFileSystem& file_system) {
-  using Log = std::variant<DeliveryLog, ReplicatedLog>;
+namespace {
+
+ReplicatedLogConfig make_log_config(EventLoop& loop, const NodeSettings& settings, const std::string& name,
+                                    const DirectoryState& directory, DirectoryWatcher& watcher,
+                                    LogFileSystem& file_system) {
   const DeliveryLogConfig storage{.segment_size = settings.log_segment_size,
                                   .retention_size = settings.log_retention_size,
                                   .retention_age = settings.log_retention,
-                                  .commit_worker_factory = std::bind_front(
-                                      try_create_ring_worker, std::ref(loop), std::ref(file_system))};
-  if (settings.replica_count == 1) return Log{std::in_place_type<DeliveryLog>, file_system, storage};
-
+                                  .commit_worker_factory = make_commit_worker_factory(loop, file_system)};
   ReplicatedLogConfig config{.node_name = name,
                              .nodes = list_log_nodes(directory),
                              .replica_count = settings.replica_count,
@@ -105,7 +105,7 @@ std::variant<DeliveryLog, ReplicatedLog> open_log(EventLoop& loop, const NodeSet
   const Duration query_duration = std::max(settings.endpoint.final_offset_timeout, config.resume_timeout);
   config.answer_retention =
       std::max(config.answer_retention, 2 * (settings.endpoint.liveness_timeout + query_duration));
-  return Log{std::in_place_type<ReplicatedLog>, file_system, std::move(config)};
+  return config;
 }
 
 }  // namespace
@@ -115,10 +115,10 @@ NodeLog::NodeLog(EventLoop& loop, const NodeSettings& settings, const ClusterNod
                  std::unique_ptr<LogFileSystem> file_system)
     : file_system_(std::move(file_system)),
       owner_file_name_(verify_log_owner(*file_system_, node, status_secret)),
-      log_(open_log(loop, settings, node.name, directory, watcher, *file_system_)) {
+      log_(*file_system_, make_log_config(loop, settings, node.name, directory, watcher, *file_system_)) {
   if (!file_system_->find_inode(owner_file_name_) || read_file(node.log_directory / owner_file_name_).empty())
     write_file_atomically(node.log_directory / owner_file_name_, node.name);
-  for (const std::string& warning : std::visit([](auto& log) { return log.get_recovery_warnings(); }, log_))
+  for (const std::string& warning : log_.get_recovery_warnings())
     log_warning("log recovery", {{"detail", warning}});
   std::error_code error;  // The capacity is then the largest value.
   reserved_size_ = std::min(kReservedSegmentCount * settings.log_segment_size,
@@ -126,23 +126,13 @@ NodeLog::NodeLog(EventLoop& loop, const NodeSettings& settings, const ClusterNod
 }
 
 void NodeLog::configure_server(ServerConfig& config) {
-  config.replicated_log = std::get_if<ReplicatedLog>(&log_);
-  if (config.replicated_log != nullptr) config.endpoint.max_uncommitted_bytes = kMaxUncommittedReplicatedSize;
-  std::visit(
-      [&](auto& log) {
-        config.endpoint.delivery_store = &log;
-        config.log_source = &log.get_source();
-      },
-      log_);
+  config.replicated_log = &log_;
+  config.endpoint.max_uncommitted_bytes = kMaxUncommittedReplicatedSize;
 }
 
 LogStatistics NodeLog::poll_statistics() {
-  return std::visit(
-      [this](auto& log) {
-        for (const Duration duration : log.take_sync_durations()) sync_duration_.add_sample(duration);
-        return log.get_statistics();
-      },
-      log_);
+  for (const Duration duration : log_.take_sync_durations()) sync_duration_.add_sample(duration);
+  return log_.get_statistics();
 }
 
 void NodeLog::collect_metrics(MetricWriter& writer) {
@@ -151,22 +141,6 @@ void NodeLog::collect_metrics(MetricWriter& writer) {
   writer.write_value("hst_log_current_sync_seconds", "How long the running commit has taken so far.",
                      to_seconds(statistics.current_sync_duration));
   writer.write_value("hst_log_size_bytes", "Size of the retained delivery log.", statistics.retained_size);
-}
-
-bool NodeLog::needs_restart() const {
-  const auto* log = std::get_if<ReplicatedLog>(&log_);
-  return log != nullptr && log->needs_restart();
-}
-
-bool NodeLog::is_removal_unsafe() const {
-  const auto* log = std::get_if<ReplicatedLog>(&log_);
-  return log != nullptr && log->is_removal_unsafe();
-}
-
-void NodeLog::close_log() {
-  std::visit(
-      Overloaded{[](DeliveryLog& log) { log.close(); }, [](ReplicatedLog& log) { log.flush_changes(); }},
-      log_);
 }
 
 }  // namespace hst::runtime

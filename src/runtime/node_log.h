@@ -1,7 +1,5 @@
 #pragma once
 
-#include <variant>
-
 #include "cluster/directory_watcher.h"
 #include "hst/replicated_log.h"
 #include "hst/runtime.h"
@@ -13,7 +11,11 @@ namespace hst::runtime {
 std::string verify_log_owner(LogFileSystem& file_system, const ClusterNode& node,
                              const Secret& status_secret);
 
-// The log in a node's log_directory: a DeliveryLog if replica_count is 1, and otherwise a ReplicatedLog.
+// Its workers use io_uring. If the kernel refuses that, it returns null, so that commits use a thread.
+decltype(DeliveryLogConfig::commit_worker_factory) make_commit_worker_factory(EventLoop& loop,
+                                                                              LogFileSystem& file_system);
+
+// The log in a node's log_directory. With a replica_count of 1, its group has one member.
 class NodeLog {
  public:
   // Recovers the log, which waits for the disk. Throws Error, also if a node with another `status_secret` has
@@ -28,15 +30,15 @@ class NodeLog {
   // The free space below which the node should drain, before a commit fails.
   std::uint64_t get_reserved_size() const { return reserved_size_; }
   void collect_metrics(MetricWriter& writer);
-  bool needs_restart() const;
-  bool is_removal_unsafe() const;
+  bool needs_restart() const { return log_.needs_restart(); }
+  bool is_removal_unsafe() const { return log_.is_removal_unsafe(); }
   // Waits for the disk.
-  void close_log();
+  void close_log() { log_.flush_changes(); }
 
  private:
   std::unique_ptr<LogFileSystem> file_system_;
   const std::string owner_file_name_;
-  std::variant<DeliveryLog, ReplicatedLog> log_;
+  ReplicatedLog log_;
   std::uint64_t reserved_size_ = 0;
   DurationHistogram sync_duration_;
 };

@@ -57,7 +57,7 @@ AccountKeeper::AccountKeeper(const Context& context, SessionRunner& runner, Hand
   if (!has_accounts_) return;
   if (store_ == nullptr)
     throw_invalid_input(
-        "ApplicationProtocol::has_accounts needs a replicated log: replica_count must be at least 2");
+        "ApplicationProtocol::has_accounts needs a replicated log: the setting log must be true");
   store_->start_bootstrap();
 }
 

@@ -94,14 +94,14 @@ TEST_F(LogTest, SingleCopyRecordsSurviveTheirNodeAfterARestartWithThreeCopies) {
   EXPECT_EQ(read_feed(), to_text(terminal.order_bytes));
 }
 
-TEST_F(LogTest, DrainOfSingleCopyMovesConnectionsAndFailsUnlessItKeepsLogs) {
+TEST_F(LogTest, DrainOfSingleCopyMovesItsConnectionsAndItsOrders) {
   start_cluster(2, kOneCopy);
-  exchange_order(log_on(choose_account("gateway-0")));
-  const ProgramResult drain = run_command({"ctl", "drain", "gateway-0"});
-  EXPECT_EQ(drain.exit_status, 1);
-  EXPECT_THAT(drain.errors, HasSubstr("the node's logs were not copied"));
+  Terminal& terminal = log_on(choose_account("gateway-0"));
+  exchange_order(terminal);
+  ASSERT_EQ(run_command({"ctl", "drain", "gateway-0"}).exit_status, 0);
   EXPECT_EQ(get_status("gateway-0").connection_count, 0);
-  EXPECT_EQ(run_command({"ctl", "drain", "gateway-0", "--keep-logs"}).exit_status, 0);
+  stop_node("gateway-0", SIGTERM);
+  EXPECT_TRUE(read_feed() == to_text(terminal.order_bytes));
 }
 
 struct KeptLogTest : LogTest {

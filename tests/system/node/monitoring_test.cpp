@@ -39,10 +39,13 @@ TEST_F(MonitoringTest, MetricsAndReadinessFollowADrain) {
 
 TEST_F(MonitoringTest, OneOrderCostsOneSyncWithOneCopy) {
   start_cluster(2, "replica_count = 1");
-  const double startup_count = read_metric("gateway-0", "hst_log_sync_duration_seconds_count");
-  exchange_order(log_on(choose_account("gateway-0")));
-  run_move("gateway-0", DrainRequest{});
-  EXPECT_EQ(read_metric("gateway-0", "hst_log_sync_duration_seconds_count"), startup_count + 1);
+  const auto count_syncs = [&] { return read_metric("gateway-0", "hst_log_sync_duration_seconds_count"); };
+  Terminal& terminal = log_on(choose_account("gateway-0"));
+  exchange_order(terminal);
+  const double first_count = count_syncs();
+  for (int count = 0; count < 20; ++count) exchange_order(terminal);
+  // A change of the start that needs no sync of its own can get one meanwhile.
+  EXPECT_THAT(count_syncs() - first_count, testing::AllOf(testing::Ge(20), testing::Le(22)));
 }
 
 TEST_F(MonitoringTest, MetricsPassPromtool) {

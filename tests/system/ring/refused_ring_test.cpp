@@ -35,11 +35,8 @@ TEST(RefusedRingTest, NodeCommitsOnAThread) {
     auto file_system = make_posix_file_system(directory.get_path());
     EXPECT_THAT(get_error_message([&] { create_ring_worker(loop, *file_system, {}); }),
                 testing::HasSubstr("cannot set up io_uring"));
-    NodeLog log(loop, {.replica_count = 1}, {.name = "gateway-0", .log_directory = directory.get_path()}, {},
-                {}, std::move(file_system));
-    ServerConfig config;
-    log.configure_server(config);
-    DeliveryStore& store = *config.endpoint.delivery_store;
+    DeliveryLog store(*file_system,
+                      {.commit_worker_factory = make_commit_worker_factory(loop, *file_system)});
     store.append_record({.end_offset = StreamOffset{1}});
     const std::uint64_t position = store.submit_batch();
     EXPECT_TRUE(wait_until([&] { return store.poll_committed_position() >= position; }));

@@ -58,7 +58,7 @@ TEST(MembershipTest, RejectsAnInvalidConfiguration) {
   sim::MemoryDisk disk(1);
   const std::vector<LogNode> nodes{{.name = "a"}};
   EXPECT_THROW(ReplicatedLog(disk, {.node_name = "b", .nodes = nodes}), Error);
-  EXPECT_THROW(ReplicatedLog(disk, {.node_name = "a", .nodes = nodes, .replica_count = 1}), Error);
+  EXPECT_THROW(ReplicatedLog(disk, {.node_name = "a", .nodes = nodes, .replica_count = 0}), Error);
   EXPECT_THROW(ReplicatedLog(disk, {.node_name = "a", .nodes = nodes, .replica_count = 6}), Error);
 }
 

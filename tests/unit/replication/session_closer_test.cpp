@@ -86,7 +86,8 @@ struct HandoffFixture : GroupFixture {
   core::Recorder recorder{{.delivery_store = &cluster.get_log(0)}};
   core::BufferBudget budget{{1 << 20}};
   core::Stream stream{core::StreamRole::kServer, {1, 1, budget}};
-  core::OwnershipRecorder source{recorder, {kSessionConnection, Epoch{1}}, stream, {}, {}};
+  core::OwnershipRecorder source{recorder, {kSessionConnection, Epoch{1}}, stream, {},
+                                 {},       /*allows_takeover=*/false};
 };
 
 // The parameters are the cause at the source, and whether the target was activated.
