@@ -173,15 +173,17 @@ void print_status(OutputFormat format, const Directory& placement, const Operati
       return is_reachable ? std::to_string(std::llround(number)) : "-";
     };
     const std::string address = to_string(node.control_address);
+    const bool is_ejected = is_reachable && placement.has_drain_mark(make_ejection_mark(node.name));
+    const std::string_view state = is_ejected ? "ejected" : to_string(status.state);
     output.add_row("nodes",
                    {{"name", node.name},
                     {"pid", to_value(status.pid)},
-                    {"state", to_string(status.state)},
+                    {"state", state},
                     {"connection_count", status.connection_count},
                     {"order_rate", status.order_rate},
                     {"role", to_string(node.role)},
                     {"address", address}},
-                   fmt::format(kRowFormat, node.name, to_string(status.state), to_cell(status.pid),
+                   fmt::format(kRowFormat, node.name, state, to_cell(status.pid),
                                to_cell(status.connection_count), to_cell(status.order_rate), address));
   }
   add_replication_status(output, result);

@@ -80,6 +80,8 @@ inline std::string make_key_revocation(const std::string& key_fingerprint) {
 
 // A second drain mark, for a node that will return: no other node replaces its copies of closed generations.
 inline std::string make_keep_logs_mark(const std::string& node_name) { return "keep-logs:" + node_name; }
+// A third one, beside the other two, for a gateway that the controller has found slow.
+inline std::string make_ejection_mark(const std::string& node_name) { return "ejected:" + node_name; }
 
 struct DirectoryChange {
   std::map<std::string, bool> drain_marks;  // Node name to whether it is marked.

@@ -286,6 +286,8 @@ class Endpoint {
   TimePoint get_peer_overload_time() const;
   // While `is_busy`, queue_datagram() asks new clients to try again later, as it does under overload.
   void set_busy(bool is_busy);
+  // While `is_ejected`, a long queue delay counts toward a failover_timeout instead of extending it.
+  void set_ejected(bool is_ejected);
   // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, no peer is
   // waiting for a last packet, and the delivery store has received every record.
   bool is_quiescent(std::size_t ignored_handle_count = 0) const;

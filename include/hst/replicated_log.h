@@ -25,6 +25,7 @@ struct LogNode {
   std::string failure_domain;  // No domain commits alone while the cluster has another.
   bool is_draining = false;    // It is a member only where no other node can be.
   bool keeps_logs = false;     // Its closed generations are not copied elsewhere while it drains.
+  bool is_ejected = false;     // It is slow, so the members of its log do not wait for its silence to fence.
 
   bool operator==(const LogNode&) const = default;
 };

@@ -12,6 +12,7 @@
 #include "hst/directory.h"
 #include "hst/endpoint.h"
 #include "hst/metrics.h"
+#include "hst/node_load.h"
 #include "hst/replicated_log.h"
 
 namespace hst {
@@ -37,6 +38,8 @@ struct ServerSettings {
   std::size_t max_account_buffered_bytes = std::size_t{256} << 20;
   // How long a gateway keeps a session whose account belongs on another reachable gateway.
   Duration convergence_delay = std::chrono::seconds{3};
+  // Whether the controller drains a gateway whose orders wait much longer than the others'.
+  bool eject_slow_gateways = true;
   // The names in the kClient certificates that may issue control requests and read the feed.
   std::vector<std::string> operators{std::string{kOperatorName}};
   // Those that may only read the feed.
@@ -126,6 +129,8 @@ class Server {
 
   // --- Operation ---
 
+  // Call it after run_due_work(). Returns a load that is due to be sent to the controller.
+  std::optional<NodeLoad> poll_load();
   // Only members are peers. A change of this node's drain mark starts or ends a drain.
   void set_directory(DirectoryState state);
   // Like set_directory(). An override or a revocation costs only the time for the sessions that it concerns.

@@ -62,11 +62,14 @@ void InjectedFaults::add_event(const scenario::Event& event) {
     add_crashes(clone.nodes, event.at + clone.duration + kRestartMargin);
   };
   const auto add_pause = [&](const scenario::Pause& pause) { add_outages(pause.nodes, {}, pause.duration); };
+  const auto add_cpu_limit = [&](const scenario::LimitCpu& limit) {
+    add_outages(limit.nodes, {}, limit.duration);
+  };
   const auto add_terminal_pause = [&](const scenario::PauseTerminals& pause) {
     outages_.push_back({{}, pause.class_index, {event.at, event.at + pause.duration}});
   };
-  std::visit(Overloaded{add_kill, add_restart, add_clone, add_pause, add_terminal_pause, add_cut,
-                        add_link_change, [](const auto&) {}},
+  std::visit(Overloaded{add_kill, add_restart, add_clone, add_pause, add_cpu_limit, add_terminal_pause,
+                        add_cut, add_link_change, [](const auto&) {}},
              event.action);
 }
 

@@ -1,6 +1,6 @@
 find_package(CLI11 REQUIRED)
 
-hst_add_module(hst_sim_load hst_simulator hst_server hst_client)
+hst_add_module(hst_sim_load hst_simulator hst_server hst_client hst_controller)
 
 add_executable(hst_load main.cpp)
 set_target_properties(hst_load PROPERTIES RUNTIME_OUTPUT_DIRECTORY ${PROJECT_BINARY_DIR})

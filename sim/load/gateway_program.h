@@ -13,10 +13,17 @@ class GatewayProgram final : public Program, private hst::Application, private A
                  EndpointConfig endpoint);
 
   Server& get_server() { return server_; }
+  void set_load_callback(std::function<void(const NodeLoad&)> callback) {
+    load_callback_ = std::move(callback);
+  }
 
   Endpoint& get_endpoint() override { return server_.get_endpoint(); }
   void handle_event(const Event& event) override { server_.handle_event(event); }
-  void run_due_work() override { server_.run_due_work(); }
+  void run_due_work() override {
+    server_.run_due_work();
+    if (const std::optional<NodeLoad> load = server_.poll_load(); load && load_callback_)
+      load_callback_(*load);
+  }
   TimePoint get_next_deadline() const override { return server_.get_next_deadline(); }
   std::size_t get_session_count() const override { return server_.get_connection_count(); }
 
@@ -36,6 +43,7 @@ class GatewayProgram final : public Program, private hst::Application, private A
   Process& process_;
   LoadHistory& history_;
   Server server_;
+  std::function<void(const NodeLoad&)> load_callback_;
 };
 
 }  // namespace hst::sim

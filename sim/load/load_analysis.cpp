@@ -146,7 +146,7 @@ class Analysis {
       if (move.cause == MoveCause::kDrain && move.is_committed)
         times.push_back(move.end_time - record_.drain_time);
     }
-    if (times.empty()) return;
+    if (times.empty() || record_.drain_time == kNever) return;
     result_.values["drain s until 99% moved"] = to_seconds(compute_percentile(times, 99));
     result_.values["drain s until all moved"] = to_seconds(std::ranges::max(times));
     const auto begin = std::ranges::lower_bound(record_.samples, record_.drain_time, {}, &LoadSample::time);

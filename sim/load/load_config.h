@@ -55,6 +55,7 @@ struct LoadConfig {
   Duration mean_burst_duration{};
   double slow_cpu_share =
       0;  // In the fault, the first gateway gets this share of the CPU that it used before.
+  bool ejects_slow_gateways = false;
   // From the start of the fault until the first gateway's machine is destroyed. Zero is never.
   Duration kill_delay{};
   double drained_share = 0;      // Of the gateways.
@@ -108,7 +109,7 @@ inline std::map<std::string, LoadConfig> list_load_cases() {
         .drained_share = 0.5,
         .fault_duration = 2s}},
       {"failover", {.failover_timeout = 100ms, .kill_delay = 1s, .fault_duration = 3s}},
-      {"slow_node", {.slow_cpu_share = 0.1, .fault_duration = 6s}},
+      {"slow_node", {.slow_cpu_share = 0.1, .ejects_slow_gateways = true, .fault_duration = 10s}},
       {"drain",
        {.gateway_count = 60,
         .terminals_per_host = 20,

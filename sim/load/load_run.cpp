@@ -2,6 +2,7 @@
 
 #include "sim/load/gateway_program.h"
 #include "sim/load/load_analysis.h"
+#include "sim/load/load_controller.h"
 #include "sim/load/trader_program.h"
 #include "sim/simulator/simulation.h"
 #include "sim/simulator/violation.h"
@@ -30,6 +31,7 @@ constexpr double kLogonsPerNode = 1000;  // Per second.
 constexpr Duration kWarmUpDuration = 1s;
 constexpr double kSpareWeight = 1e-9;
 constexpr Duration kMaxWait = 60s;
+constexpr Duration kControllerDelay = 60ms;  // From a load report until the nodes have the ejection.
 
 class LoadRun {
  public:
@@ -50,6 +52,7 @@ class LoadRun {
   LoadResult run_phases() {
     start_nodes();
     log_on_terminals();
+    if (config_.ejects_slow_gateways) start_controller();
     set_loss(0);
     for (Host* host : terminal_hosts_)
       host->schedule_task({}, [host] { host->get_program<TraderProgram>().start_orders(); });
@@ -261,6 +264,22 @@ class LoadRun {
     server.set_directory(directory_);
   }
 
+  void start_controller() {
+    controller_.emplace(directory_);
+    for (Host* gateway : get_gateways()) {
+      gateway->get_program<GatewayProgram>().set_load_callback([this, gateway](const NodeLoad& load) {
+        const DirectoryChange change =
+            controller_->handle_report(gateway->get_name(), load, simulation_.get_time());
+        if (change.drain_marks.empty()) return;
+        directory_.apply_change(change);
+        for (Host* host : simulation_.get_servers()) {
+          host->schedule_task(simulation_.get_time() + kControllerDelay,
+                              [host, change] { get_server(*host).apply_directory_change(change); });
+        }
+      });
+    }
+  }
+
   void slow_down_gateway() {
     Host& gateway = *get_gateways().front();
     const LoadPhase& steady = record_.phases.front();
@@ -333,6 +352,7 @@ class LoadRun {
   LoadHistory& history_ = record_.history;
   std::optional<PacketClassifier> classifier_;
   DirectoryState directory_;
+  std::optional<LoadController> controller_;
   std::vector<double> cpu_factors_;
   std::vector<Host*> terminal_hosts_;
   Simulation simulation_;

@@ -51,6 +51,7 @@ struct VenueHistory {
   JustifiedFailures get_justified_failures() const {
     JustifiedFailures justified = faults.get_justified_failures();
     justified.may_time_out |= has_shutdown;
+    justified.may_fail_over |= has_ejection;
     justified.may_lack_final_offset |= has_server_crashed && !is_replicated;
     return justified;
   }
@@ -68,6 +69,7 @@ struct VenueHistory {
   bool has_accounts = false;
   bool has_server_crashed = false;
   bool has_shutdown = false;
+  bool has_ejection = false;
   bool may_terminals_finish = false;
   std::deque<TerminalHistory> terminals;
   std::deque<SessionHistory> sessions;

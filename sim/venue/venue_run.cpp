@@ -144,7 +144,7 @@ class VenueRun {
       case 4:
         return venue_.send_request(gateway, RebalanceRequest{.policy = draw_policy()});
       case 5:
-        return venue_.change_directory({.drain_marks = {{gateway.get_name(), random_.draw_bool(0.6)}}});
+        return change_drain_mark(gateway);
       case 6:
         return venue_.change_directory({.overrides = {{account, gateway.get_name()}}});
       case 7:
@@ -154,6 +154,16 @@ class VenueRun {
       default:
         if (random_.draw_bool(0.5)) venue_.restart_node(node);
     }
+  }
+
+  // The members of an ejected gateway fence a connection whenever its client asks, also during a handoff.
+  void change_drain_mark(const Host& gateway) {
+    const bool is_marked = random_.draw_bool(0.6);
+    const bool is_ejected = is_marked && random_.draw_bool(0.3);
+    history_.has_ejection |= is_ejected;
+    if (is_ejected) ++history_.coverage["ejection"];
+    venue_.change_directory({.drain_marks = {{gateway.get_name(), is_marked},
+                                             {make_ejection_mark(gateway.get_name()), is_ejected}}});
   }
 
   // Further drains and undrains may arrive while the first is moving connections.

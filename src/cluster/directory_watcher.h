@@ -52,6 +52,9 @@ class DirectoryWatcher {
   void request_verified_read(std::function<void()> callback) {
     run_task([&] { client_->request_verified_read(std::move(callback)); });
   }
+  void send_message(const controller::Message& message) {
+    run_task([&] { client_->send_message(message); });
+  }
   void send_command(controller::Command command, Duration timeout,
                     controller::ControllerClient::ResultCallback callback);
   // Run one more iteration of the loop, so that the controllers learn of it.

@@ -3,6 +3,9 @@
 namespace hst::core {
 namespace {
 
+// This report still makes a client batch its orders, and extends its failover_timeout to only 0.5 s.
+constexpr Duration kMaxEjectedDelay = 200ms;
+
 // More datagram messages than this get packets of their own.
 constexpr std::size_t kMaxAttachedDatagramSize = 256;
 
@@ -389,8 +392,10 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     channel_->get_votes().write_frames(now, stream_, packet.frames);
     attach_frames(packet.frames);
     write_loss_reports(packet.frames);
-    if (get_queue_delay() > 0s && peer_capabilities_.contains(Capability::kQueueDelay))
-      packet.frames.write_tagged(QueueDelayFrame{get_queue_delay()});
+    if (const Duration delay = get_queue_delay();
+        delay > 0s && peer_capabilities_.contains(Capability::kQueueDelay))
+      packet.frames.write_tagged(
+          QueueDelayFrame{context_.is_ejected && is_recorded_ ? std::min(delay, kMaxEjectedDelay) : delay});
     if (sends_data) write_stream(packet);
   } else if (datagram_size > 0) {
     datagrams_->write_frames(packet);

@@ -9,6 +9,9 @@ namespace {
 constexpr Duration kReportInterval = 4s;
 // A report waits for a packet with few other frames, because a group can fill a third of one.
 constexpr std::size_t kMaxAccompanyingSize = kBaseDatagramSize / 10;
+// An ejected node with a shorter queue can hand off its connections, which costs their clients less than a
+// failover.
+constexpr Duration kMaxHandoffQueueDelay = 700ms;
 
 }  // namespace
 
@@ -24,9 +27,13 @@ void LogReporter::attach_frames(const EndpointContext& context, Epoch epoch, Cap
   if (context.recorder.get_replicated_store() == nullptr ||
       !client_capabilities.contains(Capability::kLogGroups))
     return;
+  Duration stall_duration = context.recorder.is_commit_overdue(context.now)
+                                ? context.now - context.recorder.get_wait_start_time()
+                                : 0s;
+  if (context.is_ejected) stall_duration += context.queue_delay - kMaxHandoffQueueDelay;
   // No other member can answer for a group of one, so its client gains nothing by giving up.
-  if (context.recorder.is_commit_overdue(context.now) && context.find_local_group()->members.size() > 1)
-    frames.write_tagged(StallFrame{context.now - context.recorder.get_wait_start_time()});
+  if (stall_duration > 0s && context.find_local_group()->members.size() > 1)
+    frames.write_tagged(StallFrame{stall_duration});
   if (!is_report_due && !has_welcome) return;
   const LogGroup& group = *context.find_local_group();
   if (has_welcome || group.version != first_group_version_)

@@ -68,11 +68,12 @@ std::optional<Refusal> ClusterState::plan_drain_marks(const std::map<std::string
     if (member == nullptr && is_set) return Refusal{fmt::format("{:?} is not a member", name)};
     if (member == nullptr) continue;
     const bool is_marked = get_mark(name, member->state != MemberState::kServing);
-    const bool keeps_logs = get_mark(make_keep_logs_mark(name), member->state == MemberState::kMaintenance);
+    const bool is_maintenance =
+        get_mark(make_keep_logs_mark(name), member->state == MemberState::kMaintenance);
     NodeRecord record = *member;
-    record.state = !is_marked   ? MemberState::kServing
-                   : keeps_logs ? MemberState::kMaintenance
-                                : MemberState::kDraining;
+    record.state = !is_marked       ? MemberState::kServing
+                   : is_maintenance ? MemberState::kMaintenance
+                                    : MemberState::kDraining;
     plan_value(make_key(kNodePrefix, name), encode_node(record), changes);
   }
   return std::nullopt;
@@ -131,6 +132,17 @@ ClusterState::Result ClusterState::plan_changes(const PublishNodes& request) con
   if (!removed_names.empty())
     plan_override_deletions([&](const std::string& name) { return removed_names.contains(name); }, changes);
   return changes;
+}
+
+// An operator's drain takes precedence, also one that has overtaken this request.
+ClusterState::Result ClusterState::plan_changes(const SetEjection& request) const {
+  const NodeRecord* member = find_member(request.name);
+  if (member == nullptr ||
+      member->state != (request.is_ejected ? MemberState::kServing : MemberState::kEjected))
+    return RecordMap{};
+  NodeRecord record = *member;
+  record.state = request.is_ejected ? MemberState::kEjected : MemberState::kServing;
+  return RecordMap{{make_key(kNodePrefix, request.name), {encode_node(record)}}};
 }
 
 ClusterState::Result ClusterState::plan_changes(const RegisterProcess& request) const {

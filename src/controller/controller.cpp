@@ -45,7 +45,7 @@ std::uint64_t Controller::generate_id() {
 void Controller::handle_term_change() {
   term_.reset();
   if (const ClusterState* state = term_keeper_.get_state()) {
-    term_.emplace(*state, timers_);
+    term_.emplace(*state, timers_, config_.settings);
     delay_timer_.set_timeout(kDelayAnnouncementInterval);
   }
   for (auto& [handle, link] : links_) {
@@ -167,6 +167,7 @@ void Controller::handle_message(ClientLink& link, Message message) {
                  },
                  [&](Command& command) { handle_command(link, std::move(command)); },
                  [&](SubmitRequest& submission) { handle_submission(link, std::move(submission.request)); },
+                 [&](const NodeLoad& load) { term_->loads.handle_report(link.get_node_name(), load); },
                  [&](LookUpRecords& lookup) { term_->publisher.handle_lookup(link, std::move(lookup.keys)); },
                  [&](const PresentLinkSecret& presentation) {
                    if (term_->publisher.find_node_link(link.get_node_name()) == &link)
@@ -528,6 +529,7 @@ void Controller::finish_batch(const Batch& batch) {
       publisher.report_commit(link->second, queued.command);
     }
   }
+  term_->loads.follow_state();
   term_->has_new_input = true;  // A waiting node may have become a member.
 }
 

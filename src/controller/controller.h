@@ -2,6 +2,7 @@
 #pragma once
 
 #include "controller/link_key_issuer.h"
+#include "controller/load_monitor.h"
 #include "controller/publisher.h"
 #include "controller/released_views.h"
 #include "controller/span_keeper.h"
@@ -64,16 +65,21 @@ class Controller {
   };
   // Everything that ends with a term.
   struct Term {
-    Term(const ClusterState& cluster_state, server::TimerQueue& timers)
+    Term(const ClusterState& cluster_state, server::TimerQueue& timers, const ServerSettings& settings)
         : state(cluster_state),
           publisher(cluster_state, timers),
           spans(cluster_state, timers.get_time()),
-          link_keys(timers) {}
+          link_keys(timers),
+          loads(cluster_state, publisher, timers, settings.eject_slow_gateways, [this](Request request) {
+            node_requests.push_back(std::move(request));
+            has_new_input = true;
+          }) {}
 
     const ClusterState& state;
     Publisher publisher;
     SpanKeeper spans;
     LinkKeyIssuer link_keys;
+    LoadMonitor loads;
     bool is_active = false;
     std::set<ConnectionHandle> waiting_handles;  // Their subscriptions await a batch.
     bool has_new_input = false;                  // Since the last attempt to start a batch.

@@ -6,6 +6,7 @@
 #include "controller/requests.h"
 #include "hst/endpoint_config.h"
 #include "hst/link_keys.h"
+#include "hst/node_load.h"
 #include "hst/span_types.h"
 #include "migration/imported_entries.h"
 
@@ -134,7 +135,7 @@ struct CommandResult {
 using Message =
     std::variant<Subscribe, RequestPage, RecordPage, ConfirmVersion, Command, AnnounceTerm, AnnounceDelay,
                  CommandResult, RequestReleasedView, ReleasedView, SubmitRequest, LookUpRecords, FoundRecords,
-                 HolderReport, SpanStatus, PresentLinkSecret, LinkKeyPage>;
+                 HolderReport, SpanStatus, PresentLinkSecret, LinkKeyPage, NodeLoad>;
 
 // Lines exclude the newline. The decoder throws Error.
 std::string encode_request(const Request& request);

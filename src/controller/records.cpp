@@ -12,7 +12,8 @@ namespace hst::controller {
 namespace {
 
 // In the order of MemberState and NodeRole.
-constexpr std::array<std::string_view, 4> kStateNames{"serving", "maintenance", "draining", "removed"};
+constexpr std::array<std::string_view, 5> kStateNames{"serving", "maintenance", "draining", "removed",
+                                                      "ejected"};
 constexpr std::array<std::string_view, 2> kRoleNames{"admission", "gateway"};
 constexpr std::array kSharedAddressKinds{AddressKind::kControl, AddressKind::kPublic, AddressKind::kPeer};
 
@@ -116,9 +117,10 @@ DirectoryChange DirectoryDecoder::decode_changes(const RecordMap& changes) {
     have_members_changed |=
         node.index != previous.index || node.node != previous.node ||
         (node.state == MemberState::kRemoved) != (previous.state == MemberState::kRemoved);
-    change.drain_marks[name] =
-        node.state == MemberState::kDraining || node.state == MemberState::kMaintenance;
-    change.drain_marks[make_keep_logs_mark(name)] = node.state == MemberState::kMaintenance;
+    change.drain_marks[name] = node.state == MemberState::kDraining || keeps_logs(node.state);
+    change.drain_marks[make_keep_logs_mark(name)] = keeps_logs(node.state);
+    if (node.state == MemberState::kEjected || previous.state == MemberState::kEjected)
+      change.drain_marks[make_ejection_mark(name)] = node.state == MemberState::kEjected;
     previous = std::move(node);
   }
   if (!have_members_changed) return change;

@@ -54,7 +54,11 @@ std::string make_term_key(std::uint64_t term_id);
 std::string encode_term(const TermRecord& term);
 TermRecord decode_term(std::string_view value);
 
-enum class MemberState : std::uint8_t { kServing, kMaintenance, kDraining, kRemoved };
+// kEjected is kMaintenance that the controller has begun, and will end.
+enum class MemberState : std::uint8_t { kServing, kMaintenance, kDraining, kRemoved, kEjected };
+inline bool keeps_logs(MemberState state) {
+  return state == MemberState::kMaintenance || state == MemberState::kEjected;
+}
 
 struct NodeRecord {
   MemberState state = MemberState::kServing;

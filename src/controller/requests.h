@@ -22,6 +22,12 @@ struct PublishNodes {
   std::vector<std::string> lost_nodes;  // They may be removed without a drain.
 };
 
+// Changes a node's state from kServing to kEjected, or back. It has no effect in any other state.
+struct SetEjection {
+  std::string name;
+  bool is_ejected = false;
+};
+
 struct RegisterProcess {
   std::string name;
   // The latest ones on the node's disk, which has synced them. The last is that of this process.
@@ -41,7 +47,8 @@ struct RebuildStore {
   std::vector<Secret> status_secrets;
 };
 
-using Request = std::variant<ChangeDirectory, PublishNodes, RegisterProcess, RebuildStore, RecordLog>;
+using Request =
+    std::variant<ChangeDirectory, SetEjection, PublishNodes, RegisterProcess, RebuildStore, RecordLog>;
 
 // Whether a node may send `request` in SubmitRequest. An operator may send no such request.
 inline bool is_node_request(const Request& request) { return std::holds_alternative<RecordLog>(request); }

@@ -11,7 +11,7 @@ namespace hst::controller {
 namespace {
 
 // In the order of SpanRole.
-constexpr std::array<std::string_view, 3> kRoleNames{"former", "spare", "holder"};
+constexpr std::array<std::string_view, 3> kHolderRoleNames{"former", "spare", "holder"};
 
 void visit_values(const RecordMap& records, std::string_view prefix, const auto& visitor) {
   for (auto entry = records.lower_bound(prefix); entry != records.end() && entry->first.starts_with(prefix);
@@ -37,7 +37,7 @@ std::string encode_span(const SpanRecord& span) {
                                  span.entry_time.time_since_epoch().count(),
                                  span.record_time.time_since_epoch().count(), span.roles.size());
   for (const auto& [name, role] : span.roles)
-    text += fmt::format("{} {} ", name, kRoleNames.at(static_cast<std::size_t>(role)));
+    text += fmt::format("{} {} ", name, kHolderRoleNames.at(static_cast<std::size_t>(role)));
   return text;
 }
 
@@ -51,7 +51,7 @@ SpanRecord decode_span(std::string_view value) {
   if (span.range.is_empty()) reader.throw_malformed_record();
   for (std::uint64_t count = reader.read_number(); count > 0; --count) {
     const std::string name{reader.read_field()};
-    span.roles[name] = reader.read_choice<SpanRole>(kRoleNames);
+    span.roles[name] = reader.read_choice<SpanRole>(kHolderRoleNames);
   }
   return span;
 }

@@ -305,6 +305,8 @@ void Endpoint::report_socket_overflow() { implementation_->report_socket_overflo
 
 void Endpoint::set_busy(bool is_busy) { implementation_->set_busy(is_busy); }
 
+void Endpoint::set_ejected(bool is_ejected) { implementation_->get_context().is_ejected = is_ejected; }
+
 bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {
   const core::EndpointContext& context = implementation_->get_context();
   return context.statistics.connection_count <= ignored_handle_count && context.closing_count == 0 &&

@@ -116,6 +116,10 @@ DeliveryAnswer HeldLog::answer_query(const OwnershipKey& key, DeliveryStore::Obs
   const DeliveryAnswer answer = table_.get_answer(key, positions);
   if (answer.state != DeliveryState::kPending) return answer;
   owner_monitor_.handle_query(failover_timeout);
+  if (query == QueryKind::kFenceIfSilent && owner_monitor_.is_ejected()) {
+    query = QueryKind::kFence;
+    failover_end_time_ = context_.schedule.get_time() + context_.config.member_timeout;
+  }
   if (query == QueryKind::kFence ||
       (query == QueryKind::kFenceIfSilent &&
        owner_monitor_.is_lost(owner_monitor_.get_required_silence(failover_timeout)))) {
@@ -336,6 +340,10 @@ void HeldLog::seek_leader() {
   Follower* follower = consensus_->find_follower();
   if (!follower || !get_group().get_local_slot()) return;
   if (is_own() && !table_.is_sealed()) return consensus_->campaign(0s);
+  // A client's failover would wait in the queues of the slow owner. That returns when no client waits.
+  if (follower->get_leader() == id_ && context_.schedule.get_time() < failover_end_time_ &&
+      !proposals_.is_empty())
+    return consensus_->campaign(0s);
   const Duration min_silence = owner_monitor_.get_min_silence();
   // A working leader refuses the pre-vote, and sends the Append that renews the copy.
   if (follower->check_leader_lost(min_silence) || is_renewal_due()) return consensus_->campaign(min_silence);

@@ -151,6 +151,8 @@ class HeldLog {
   TimePoint next_move_time_ = TimePoint::min();
   ProposalQueue proposals_;
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
+  // Until then, the clients of an ejected owner are failing over.
+  TimePoint failover_end_time_ = TimePoint::min();
   TimePoint table_request_end_time_ = TimePoint::min();
   TimePoint min_expiry_time_ = TimePoint::min();
   TimePoint overdue_end_time_ = TimePoint::min();

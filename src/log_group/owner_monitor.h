@@ -65,8 +65,12 @@ class OwnerMonitor {
   bool is_active(Duration max_age) const {
     const TimePoint now = context_.schedule.get_time();
     // An owner that receives nothing still sends, so its silence can be longer than its last message's age.
-    return owner_.get_incarnation() == log_ && owner_.get_receive_time() > now - max_age &&
+    return !is_ejected() && owner_.get_incarnation() == log_ && owner_.get_receive_time() > now - max_age &&
            owner_.get_receive_time() <= now - context_.peers.get_silence(owner_);
+  }
+  bool is_ejected() const {
+    const LogNode* node = context_.nodes.find_node(owner_.get_name());
+    return node != nullptr && node->is_ejected;
   }
   bool is_reachable() const { return context_.peers.is_responsive(owner_) && !is_lost(get_min_silence()); }
   bool has_failed() const { return is_lost(context_.config.member_timeout); }

@@ -119,7 +119,10 @@ bool NodeProcess::start_server(const ApplicationFactory& factory,
   directory_.get_node_client().get_client().request_link_keys(server_->get_endpoint());
   directory_.get_node_client().wake_driver();
   bind_sockets();
-  loop_.add_batch_callback([this] { server_->run_due_work(); });
+  loop_.add_batch_callback([this] {
+    server_->run_due_work();
+    if (const std::optional<NodeLoad> load = server_->poll_load()) directory_.send_message(*load);
+  });
   log_info("node started", {{"role", to_string(self_.role)}, {"address", to_string(self_.listen_address)}});
   return true;
 }

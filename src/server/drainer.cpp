@@ -51,6 +51,7 @@ void Drainer::set_disk_space_low(bool is_low) {
 }
 
 void Drainer::follow_drain_mark() {
+  context_.endpoint.set_ejected(context_.directory.has_drain_mark(make_ejection_mark(context_.self.name)));
   const bool has_drain_mark = context_.directory.has_drain_mark(context_.self.name);
   if (std::exchange(has_drain_mark_, has_drain_mark) == has_drain_mark) return;
   if (!has_drain_mark) return end_drain();

@@ -5,6 +5,7 @@
 
 #include "hst/endpoint.h"
 #include "hst/metrics.h"
+#include "server/load_sampler.h"
 
 namespace hst::server {
 
@@ -32,10 +33,12 @@ class OrderLatencyMeter {
       const std::optional<ConnectionInfo> info = endpoint.get_info(batch.handle);
       if (info && info->acknowledged_offset < batch.end_offset) break;
       histogram_.add_sample(now - batch.arrival_time, batch.order_count);
+      sampler_.add_orders(now - batch.arrival_time, batch.order_count);
     }
   }
 
   const DurationHistogram& get_histogram() const { return histogram_; }
+  std::optional<Duration> poll_delay(TimePoint now) { return sampler_.poll_delay(now); }
 
  private:
   struct Batch {
@@ -48,6 +51,7 @@ class OrderLatencyMeter {
   Batch open_batch_;
   std::deque<Batch> batches_;  // Oldest first. max_uncommitted_bytes limits their number.
   DurationHistogram histogram_;
+  LoadSampler sampler_;
 };
 
 }  // namespace hst::server

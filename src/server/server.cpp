@@ -147,7 +147,8 @@ std::vector<LogNode> list_log_nodes(const DirectoryState& directory) {
                      .public_address = node.public_address,
                      .failure_domain = node.failure_domain.empty() ? to_string(host) : node.failure_domain,
                      .is_draining = directory.drain_marks.contains(node.name),
-                     .keeps_logs = directory.drain_marks.contains(make_keep_logs_mark(node.name))});
+                     .keeps_logs = directory.drain_marks.contains(make_keep_logs_mark(node.name)),
+                     .is_ejected = directory.drain_marks.contains(make_ejection_mark(node.name))});
   }
   return nodes;
 }
@@ -251,6 +252,13 @@ TimePoint Server::get_next_deadline() const {
       parts.scheduler.can_start_attempt())
     return get_time();
   return std::min(parts.timers.get_next_deadline(), parts.control.get_next_deadline());
+}
+
+std::optional<NodeLoad> Server::poll_load() {
+  server::ServerMetrics& metrics = implementation_->metrics;
+  const std::optional<Duration> delay = metrics.order_latency.poll_delay(get_time());
+  if (!delay) return std::nullopt;
+  return NodeLoad{*delay, metrics.order_rate.get_rate(get_time())};
 }
 
 void Server::set_directory(DirectoryState state) {

@@ -59,6 +59,17 @@ Request make_override(const std::string& account, const std::string& gateway) {
   return ChangeDirectory{{.overrides = {{account, gateway}}}};
 }
 
+TEST(ClusterStateTest, OperatorsDrainReplacesAnEjectionAndOutlastsIt) {
+  Replica replica;
+  replica.commit_request(SetEjection{"a", true});
+  EXPECT_THAT(replica.get_directory().drain_marks, ElementsAre("a", "ejected:a", "keep-logs:a"));
+  replica.commit_request(ChangeDirectory{{.drain_marks = {{"a", true}}}});
+  for (const bool is_ejected : {false, true}) {
+    replica.commit_request(SetEjection{"a", is_ejected});
+    EXPECT_THAT(replica.get_directory().drain_marks, ElementsAre("a"));
+  }
+}
+
 TEST(ClusterStateTest, InvalidRequestsAreRefusedWithoutAChange) {
   const std::pair<Request, const char*> test_cases[] = {
       {make_override("alice", "z"), "not a gateway"},

@@ -1,0 +1,52 @@
+#pragma once
+
+#include <array>
+#include <optional>
+#include <utility>
+
+#include "hst/node_load.h"
+
+namespace hst::server {
+
+// Turns the latencies of saved orders into NodeLoad::order_delay. It needs no timer, so an idle node is
+// silent.
+class LoadSampler {
+ public:
+  void add_orders(Duration latency, std::uint64_t order_count) {
+    latency_sum_ += latency * static_cast<Duration::rep>(order_count);
+    order_count_ += order_count;
+    min_latencies_[0] = std::min(min_latencies_[0], latency);
+  }
+
+  // Returns the delay of an interval that has just ended, if a report is due.
+  std::optional<Duration> poll_delay(TimePoint now) {
+    if (order_count_ == 0 || now < interval_end_) return std::nullopt;
+    interval_end_ = now + kInterval;
+    const Duration latency =
+        std::exchange(latency_sum_, {}) / static_cast<Duration::rep>(std::exchange(order_count_, 0));
+    if (now >= baseline_window_end_) {
+      baseline_window_end_ = now + kBaselineWindow;
+      min_latencies_ = {latency, min_latencies_[0]};
+    }
+    const Duration delay = std::max(latency - 2 * std::min(min_latencies_[0], min_latencies_[1]), Duration{});
+    const bool is_slow = delay >= kSlowOrderDelay;
+    if (!std::exchange(was_slow_, is_slow) && !is_slow && now < next_report_time_) return std::nullopt;
+    next_report_time_ = now + kReportInterval;
+    return delay;
+  }
+
+ private:
+  static constexpr Duration kInterval = std::chrono::milliseconds{200};
+  static constexpr Duration kReportInterval = std::chrono::seconds{1};  // While the node is not slow.
+  static constexpr Duration kBaselineWindow = std::chrono::minutes{30};
+
+  Duration latency_sum_{};
+  std::uint64_t order_count_ = 0;
+  TimePoint interval_end_ = TimePoint::min();
+  TimePoint next_report_time_ = TimePoint::min();
+  TimePoint baseline_window_end_ = TimePoint::min();
+  std::array<Duration, 2> min_latencies_{Duration::max(), Duration::max()};  // This window's, and the last's.
+  bool was_slow_ = false;
+};
+
+}  // namespace hst::server

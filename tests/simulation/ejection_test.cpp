@@ -1,0 +1,57 @@
+#include <gtest/gtest.h>
+
+#include "server/load_sampler.h"
+#include "sim/load/load_run.h"
+#include "support/logging.h"
+
+namespace hst::sim {
+namespace {
+
+// Three gateways with 100 terminals each, whose CPUs are five times slower, so that the run needs few orders.
+LoadResult run_slow_gateway(double cpu_share, bool ejects_slow_gateways) {
+  set_log_level(LogLevel::kOff);
+  LoadConfig config{.gateway_count = 3};
+  config.terminals_per_gateway = 100;
+  config.orders_per_gateway = 500;
+  config.cpu_factor = 5;
+  config.slow_cpu_share = cpu_share;
+  config.ejects_slow_gateways = ejects_slow_gateways;
+  config.fault_duration = 8s;
+  return run_load(config, /*seed=*/1, /*classifies_packets=*/false);
+}
+
+constexpr const char* kRecoveryTime = "recovery s of the slow gateway's terminals";
+
+TEST(EjectionTest, TerminalsLeaveAGatewayThatCannotHandOff) {
+  EXPECT_GE(run_slow_gateway(0.1, /*ejects_slow_gateways=*/false).values.at(kRecoveryTime), 8);
+  const LoadResult result = run_slow_gateway(0.1, /*ejects_slow_gateways=*/true);
+  EXPECT_LE(result.values.at(kRecoveryTime), 5);
+  EXPECT_GT(result.values.at("3 fault failovers"), 0);
+  EXPECT_EQ(result.values.at("all failed terminals"), 0);
+  EXPECT_EQ(result.values.at("all unanswered orders"), 0);
+}
+
+TEST(EjectionTest, GatewayThatKeepsUpStays) {
+  const LoadResult result = run_slow_gateway(0.8, /*ejects_slow_gateways=*/true);
+  EXPECT_EQ(result.values.at("all group changes"), 0);
+  EXPECT_EQ(result.values.at("3 fault failovers"), 0);
+}
+
+TEST(LoadSamplerTest, DelayOmitsTheDistanceToTheMembersAndIsReportedOftenOnlyWhileHigh) {
+  server::LoadSampler sampler;
+  TimePoint now;
+  const auto poll_after_orders = [&](Duration latency) {
+    sampler.add_orders(latency, 3);
+    return sampler.poll_delay(now += 200ms);
+  };
+  EXPECT_EQ(sampler.poll_delay(now), std::nullopt);
+  EXPECT_EQ(poll_after_orders(300ms), 0ms);
+  EXPECT_EQ(poll_after_orders(700ms), std::nullopt);
+  EXPECT_EQ(poll_after_orders(800ms), 200ms);
+  EXPECT_EQ(poll_after_orders(900ms), 300ms);
+  EXPECT_EQ(poll_after_orders(300ms), 0ms);
+  EXPECT_EQ(poll_after_orders(300ms), std::nullopt);
+}
+
+}  // namespace
+}  // namespace hst::sim
