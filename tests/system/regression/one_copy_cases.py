@@ -44,9 +44,7 @@ def test_feed_reports_deleted_oldest_segment(cluster: Cluster) -> None:
     min(cluster.get_log_directory("gateway-0").glob("*.segment")).unlink()
     cluster.start_nodes(["gateway-0"])
     feed = cluster.run_hst("log", "--raw")
-    assert (
-        feed.wait_for_exit() == 1
-    ), f"read {len(feed.output)} of {client.input_size} bytes: {feed.errors}"
+    assert feed.wait_for_exit() == 1, f"read {len(feed.output)} of {client.input_size} bytes: {feed.errors}"
 
 
 def skip_and_restart_first_gateway(cluster: Cluster) -> None:
@@ -54,13 +52,8 @@ def skip_and_restart_first_gateway(cluster: Cluster) -> None:
     cluster.move_account("alice", "gateway-1")
     client.commit_bytes(b"2")
     cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
-    first_read = cluster.run_hst(
-        "log", *CURSOR_OPTIONS, "--skip-missing", "--timeout", "45s"
-    )
-    require_value(
-        first_read.output == b"2",
-        f"the feed has {first_read.output!r}: {first_read.errors}",
-    )
+    first_read = cluster.run_hst("log", *CURSOR_OPTIONS, "--skip-missing", "--timeout", "45s")
+    require_value(first_read.output == b"2", f"the feed has {first_read.output!r}: {first_read.errors}")
     cluster.start_nodes(["gateway-0"])
 
 
@@ -72,16 +65,10 @@ def test_skipped_log_does_not_return_out_of_order(cluster: Cluster) -> None:
 
 
 @register_case
-def test_skipped_log_stays_in_order_while_its_successor_is_down(
-    cluster: Cluster,
-) -> None:
+def test_skipped_log_stays_in_order_while_its_successor_is_down(cluster: Cluster) -> None:
     skip_and_restart_first_gateway(cluster)
     cluster.stop_nodes(["gateway-1"], signal.SIGTERM)
-    output = bytes(
-        cluster.run_hst(
-            "log", *CURSOR_OPTIONS, "--skip-missing", "--timeout", "8s"
-        ).output
-    )
+    output = bytes(cluster.run_hst("log", *CURSOR_OPTIONS, "--skip-missing", "--timeout", "8s").output)
     assert not output, f"{output!r} follows b'2'"
 
 
@@ -90,9 +77,7 @@ def test_current_cursor_continues_after_node_removal(cluster: Cluster) -> None:
     client = start_cluster_with_session(cluster)
     cluster.move_account("alice", "gateway-1")
     cluster.check_hst("ctl", "drain", "gateway-0", "--keep-logs")
-    require_value(
-        cluster.check_hst("log", *CURSOR_OPTIONS) == b"1", "the cursor is not current"
-    )
+    require_value(cluster.check_hst("log", *CURSOR_OPTIONS) == b"1", "the cursor is not current")
     cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
     cluster.names.remove("gateway-0")
     cluster.publish_nodes("gateway-0")

@@ -11,17 +11,11 @@ MISMATCH_WARNING = "gives this node another peer_address"
 
 
 def place_order(cluster: Cluster) -> bytes:
-    return bytes(
-        cluster.run_hst(
-            "connect", "--account", "alice", data=b"order\n", timeout=30
-        ).output
-    )
+    return bytes(cluster.run_hst("connect", "--account", "alice", data=b"order\n", timeout=30).output)
 
 
 @register_case
-def test_node_starts_after_a_crash_during_the_write_of_its_owner_file(
-    cluster: Cluster,
-) -> None:
+def test_node_starts_after_a_crash_during_the_write_of_its_owner_file(cluster: Cluster) -> None:
     cluster.start_cluster(1, 1, replica_count=1)
     cluster.stop_nodes(["gateway-0"])
     (path,) = cluster.get_log_directory("gateway-0").glob("owner-*")
@@ -45,15 +39,8 @@ def test_restored_copy_does_not_contact_the_original_cluster(cluster: Cluster) -
     copy.file.write_text(cluster.file.read_text().replace("127.0.1.", "127.0.2."))
     try:
         nodes = [copy.start_node(name) for name in cluster.names]
-        require_value(
-            wait_until(lambda: all(node.output for node in nodes)),
-            "the copy did not start",
-        )
-        assert [place_order(copy), place_order(cluster), place_order(copy)] == [
-            b"2\n",
-            b"3\n",
-            b"3\n",
-        ]
+        require_value(wait_until(lambda: all(node.output for node in nodes)), "the copy did not start")
+        assert [place_order(copy), place_order(cluster), place_order(copy)] == [b"2\n", b"3\n", b"3\n"]
         assert all(MISMATCH_WARNING in node.errors for node in nodes)
     finally:
         copy.kill_processes()
@@ -72,11 +59,7 @@ def start_cluster_with_one_copy_of_an_order(cluster: Cluster) -> None:
 def test_drain_with_one_copy_moves_the_orders_to_another_node(cluster: Cluster) -> None:
     start_cluster_with_one_copy_of_an_order(cluster)
     table = 'name = "gateway-1"\nrole = '
-    cluster.file.write_text(
-        cluster.format_cluster_file().replace(
-            table + '"gateway"', table + '"admission"'
-        )
-    )
+    cluster.file.write_text(cluster.format_cluster_file().replace(table + '"gateway"', table + '"admission"'))
     cluster.check_ctl("publish")
     cluster.start_nodes(["gateway-1"])
     cluster.check_ctl("drain", "gateway-1")
@@ -88,9 +71,7 @@ def test_drain_with_one_copy_moves_the_orders_to_another_node(cluster: Cluster) 
 
 
 @register_case
-def test_drain_without_a_log_fails_if_the_directory_has_orders(
-    cluster: Cluster,
-) -> None:
+def test_drain_without_a_log_fails_if_the_directory_has_orders(cluster: Cluster) -> None:
     start_cluster_with_one_copy_of_an_order(cluster)
     cluster.stop_nodes(["admission-0", "admission-1", "gateway-0"], signal.SIGINT)
     for name in ("admission-0", "admission-1"):
@@ -100,8 +81,7 @@ def test_drain_without_a_log_fails_if_the_directory_has_orders(
     cluster.start_nodes()
     drain = cluster.run_hst("ctl", "drain", "gateway-1")
     assert (
-        drain.wait_for_exit() == 1
-        and "were not copied" in drain.output.decode() + drain.errors
+        drain.wait_for_exit() == 1 and "were not copied" in drain.output.decode() + drain.errors
     ), drain.errors
     for arguments in (["gateway-1", "--keep-logs"], ["admission-0"], ["admission-1"]):
         drain = cluster.run_hst("ctl", "drain", *arguments)
@@ -109,24 +89,15 @@ def test_drain_without_a_log_fails_if_the_directory_has_orders(
 
 
 @register_case
-def test_revoke_refuses_a_file_with_two_unrelated_certificates(
-    cluster: Cluster,
-) -> None:
+def test_revoke_refuses_a_file_with_two_unrelated_certificates(cluster: Cluster) -> None:
     cluster.start_cluster(1, 1, replica_count=1)
-    texts = {
-        path.stem: path.read_text()
-        for path in cluster.credentials_directory.glob("*.pem")
-    }
+    texts = {path.stem: path.read_text() for path in cluster.credentials_directory.glob("*.pem")}
     path = cluster.directory / "leaked.pem"
     path.write_text(texts["consumer"] + texts["operator"])
     result = cluster.run_hst("ctl", "revoke", "--certificate", path)
-    assert (
-        result.wait_for_exit() != 0 and "its own file" in result.errors
-    ), result.errors
+    assert result.wait_for_exit() != 0 and "its own file" in result.errors, result.errors
     path.write_text(texts["consumer"] + texts["authority"] + texts["consumer"])
-    assert cluster.query_json("revoke", "--certificate", str(path)) == {
-        "revocation_count": 1
-    }
+    assert cluster.query_json("revoke", "--certificate", str(path)) == {"revocation_count": 1}
 
 
 @register_case
@@ -142,18 +113,9 @@ def test_sighup_ends_a_follower_after_it_has_saved_its_cursor(cluster: Cluster) 
     cluster.start_cluster(1, 1, replica_count=1)
     options = ("--raw", "--cursor-file", "cursor")
     follower = cluster.start_process(
-        "env",
-        "--default-signal=HUP",
-        "hst",
-        "log",
-        "--cluster",
-        cluster.file,
-        "--follow",
-        *options
+        "env", "--default-signal=HUP", "hst", "log", "--cluster", cluster.file, "--follow", *options
     )
-    require_value(
-        place_order(cluster) and follower.wait_for_output(6), "the feed lacks the order"
-    )
+    require_value(place_order(cluster) and follower.wait_for_output(6), "the feed lacks the order")
     follower.send_signal(signal.SIGHUP)
     assert follower.wait_for_exit() == 0, follower.errors
     assert cluster.check_hst("log", *options) == b""

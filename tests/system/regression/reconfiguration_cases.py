@@ -25,7 +25,5 @@ def test_drain_of_half_of_every_group_is_refused(cluster: Cluster) -> None:
     cluster.start_cluster(replica_count=4)
     cluster.check_hst("ctl", "drain", "gateway-2")
     drain = cluster.run_hst("ctl", "drain", "gateway-1")
-    assert (
-        drain.wait_for_exit() == 1 and "2 of the 4 members" in drain.errors
-    ), drain.errors
+    assert drain.wait_for_exit() == 1 and "2 of the 4 members" in drain.errors, drain.errors
     cluster.check_hst("ctl", "drain", "gateway-1", "--keep-logs")
