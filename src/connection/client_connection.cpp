@@ -305,7 +305,12 @@ void ClientConnection::reconcile_candidate() {
   const std::unique_ptr<Candidate> candidate = std::move(candidate_);
   const Vote outcome = has_committed ? Vote::kCommitted : Vote::kAborted;
   channel_->get_votes().exit.announce_vote(candidate->handoff.get_epoch(), outcome);
-  candidate->channel.get_votes().entry.announce_vote(candidate->handoff.get_epoch(), outcome);
+  VoteExchange& target_votes = candidate->channel.get_votes().entry;
+  if (candidate->handoff.is_outcome_from_server()) {
+    target_votes.relay_outcome(candidate->handoff.get_epoch(), outcome);
+  } else {
+    target_votes.announce_vote(candidate->handoff.get_epoch(), outcome);
+  }
   if (has_committed) {
     std::swap(*channel_, candidate->channel);
     if (failover_ && owner_) failover_->set_former_owner(*owner_);

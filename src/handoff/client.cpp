@@ -44,9 +44,9 @@ void ClientHandoff::handle_repeated_prepare(TimePoint now) {
 }
 
 void ClientHandoff::handle_vote(const VoteFrame& frame) {
-  if (frame.epoch == get_epoch() && apply_trigger(to_trigger(frame.vote)) && get_state() == kCommitted) {
-    host_.get_stream().get_send_buffer().mark_saved(frame.cutover_offset);
-  }
+  if (frame.epoch != get_epoch() || !apply_trigger(to_trigger(frame.vote))) return;
+  is_outcome_from_server_ = is_outcome(frame.vote);
+  if (get_state() == kCommitted) host_.get_stream().get_send_buffer().mark_saved(frame.cutover_offset);
 }
 
 // The answer follows the source's last commit and the vote, which meet the queues of both servers.

@@ -28,6 +28,8 @@ class ClientHandoff {
 
   Epoch get_epoch() const { return machine_.get_epoch(); }
   ClientTable::State get_state() const { return machine_.get_state(); }
+  // Whether a server has announced the outcome, so that the client's own vote has not decided it.
+  bool is_outcome_from_server() const { return is_outcome_from_server_; }
   Duration get_target_rtt() const { return consent_.target_rtt; }
 
  private:
@@ -42,6 +44,7 @@ class ClientHandoff {
   RepeatTimer probe_timer_;
   RepeatTimer ready_timer_;
   ReadyFrame consent_;
+  bool is_outcome_from_server_ = false;
 };
 
 }  // namespace hst::core

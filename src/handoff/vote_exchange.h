@@ -11,7 +11,14 @@ class VoteExchange {
  public:
   void announce_vote(Epoch epoch, Vote vote, StreamOffset cutover_offset = {}) {
     frame_ = {epoch, vote, cutover_offset, /*requests_reply=*/true};
+    is_relayed_ = false;
     timer_.start();
+  }
+  // Announces an outcome that a server has decided. That server tells the other too, so the first
+  // transmission has no copies.
+  void relay_outcome(Epoch epoch, Vote outcome) {
+    announce_vote(epoch, outcome);
+    is_relayed_ = true;
   }
   // Call it after `frame` has had its effect on the state machine, which may have announced a new vote.
   void handle_frame(const VoteFrame& frame) {
@@ -35,7 +42,9 @@ class VoteExchange {
   // Every packet carries an unconfirmed vote, so no stream data or CLOSE can arrive ahead of it.
   void write_frames(TimePoint now, const Stream& stream, Writer& frames) {
     if (!replies_.poll_due() && is_confirmed()) return;
-    timer_.poll_due(now, stream.get_repeat_schedule());
+    RepeatSchedule schedule = stream.get_repeat_schedule();
+    if (is_relayed_) schedule.first_copy_count = 0;
+    timer_.poll_due(now, schedule);
     frames.write_tagged(frame_);
   }
 
@@ -43,6 +52,7 @@ class VoteExchange {
   VoteFrame frame_;
   [[no_unique_address]] RepeatTimer timer_;  // The next member uses its padding.
   ReplyCounter replies_;
+  bool is_relayed_ = false;
 };
 
 // The votes that the packets of one epoch carry.
