@@ -54,9 +54,9 @@ class LossRecovery {
   TrainLossFrame take_train_losses() { return std::exchange(train_losses_, {}); }
   // The recent minimum of the RTT.
   Duration get_base_rtt() const { return std::min(base_rtt_, rtt_.get_smoothed()); }
-  // The RTT's excess over it. A quiet path's smoothed RTT follows a queue too slowly by itself.
-  Duration get_queue_delay() const {
-    return std::max(rtt_.get_smoothed() - get_base_rtt(), (rtt_.get_latest() - get_base_rtt()) / 4);
+  // The RTT's standing excess over it: one stall of a host does not raise it, and one prompt answer ends it.
+  Duration get_rtt_excess() const {
+    return std::max<Duration>(std::min(rtt_.get_smoothed(), rtt_.get_latest()) - get_base_rtt(), 0s);
   }
   // The start for the next epoch's path, which has the round-trip time `rtt` and shares the client's link.
   PathEstimate estimate_path(Duration rtt) const;

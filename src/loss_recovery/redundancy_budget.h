@@ -26,7 +26,8 @@ class RedundancyBudget {
   };
 
   explicit RedundancyBudget(const Conditions& conditions)
-      : loss_rate_(std::min(conditions.loss_rate, kMaxLossRate)),
+      : carries_batches_(conditions.carries_batches),
+        loss_rate_(std::min(conditions.loss_rate, kMaxLossRate)),
         expected_delay_(loss_rate_ * (conditions.base_rtt + kRetransmissionMargin)) {
     // A packet that joins a queue delays the others by about as much as it waits itself. Quiet senders add
     // little to a queue, and have no next message that would repair a loss.
@@ -60,11 +61,13 @@ class RedundancyBudget {
 
   bool is_loss_heavy() const { return loss_rate_ >= kHeavyLossRate; }
 
-  // Symbols travel inside other packets, so they are worthwhile at any queue delay.
-  bool allows_fec() const { return loss_rate_ >= kMinFecLossRate; }
+  // Symbols travel inside other packets, so they are worthwhile at any queue delay. A batch leaves no room in
+  // its packets, so its symbols only replace its copies.
+  bool allows_fec() const { return carries_batches_ ? get_copy_count() > 0 : loss_rate_ >= kMinFecLossRate; }
   // Symbol bytes per data byte. Those that arrive replace the mean loss plus two standard deviations.
   double get_fec_ratio() const {
-    return (loss_rate_ + 2 * std::sqrt(loss_rate_ * (1 - loss_rate_))) / (1 - loss_rate_);
+    const double ratio = (loss_rate_ + 2 * std::sqrt(loss_rate_ * (1 - loss_rate_))) / (1 - loss_rate_);
+    return carries_batches_ ? std::min<double>(ratio, get_copy_count()) : ratio;
   }
 
  private:
@@ -87,6 +90,7 @@ class RedundancyBudget {
   static constexpr Duration kRttPerCopy = 10ms;
   static constexpr int kMaxBusyCopyCount = 3;
 
+  bool carries_batches_;
   double loss_rate_;
   RealDuration expected_delay_;  // Of a message without redundancy.
   RealDuration packet_price_;

@@ -13,6 +13,8 @@ constexpr std::size_t kMinCompetingBacklogSize = 256 << 10;
 // With fewer packets in a round trip, the symbols of later packets would come too late.
 constexpr std::size_t kMinFecPacketCount = 4;
 constexpr int kBlackHoleTimeoutCount = 3;
+// A host does not report a shorter wait. It equals DelaySignal::kMinDelay.
+constexpr Duration kMinQueueDelay = 6ms;
 // The most that redundancy lets a lost packet wait for its replacement.
 constexpr Duration kMaxRedundancyInterval = 4ms;
 
@@ -34,7 +36,7 @@ SegmentSender::SegmentSender(StreamRole role, const PathEstimate& estimate, std:
                              Capabilities peer_capabilities, SendBuffer& buffer)
     : recovery_(estimate),
       role_(role),
-      can_send_fec_(peer_capabilities.contains(Capability::kFec) && role != StreamRole::kPeerLink),
+      can_send_fec_(peer_capabilities.contains(Capability::kFec)),
       mtu_(datagram_size_limit) {
   OffsetRange resent{buffer.get_saved_offset(), buffer.get_sent_offset()};
   // The older half of a round trip's bytes has reached the peer, and symbols repair its losses.
@@ -145,8 +147,8 @@ void SegmentSender::handle_timeout(TimePoint now, SendBuffer& buffer) {
 }
 
 Duration SegmentSender::get_host_delay() const {
-  // A node does not report a shorter wait. It is many times the RTT between two servers.
-  const Duration unreported_delay = role_ == StreamRole::kPeerLink ? 6ms : 0s;
+  // An unreported wait can be many times the RTT between two servers.
+  const Duration unreported_delay = role_ == StreamRole::kPeerLink ? kMinQueueDelay : 0s;
   return std::max(local_queue_delay_, unreported_delay) + std::max(peer_queue_delay_, unreported_delay);
 }
 
@@ -162,18 +164,20 @@ Duration SegmentSender::estimate_peer_delay(TimePoint now) const {
 // --- Redundancy ---
 
 RedundancyBudget SegmentSender::get_budget(Duration queue_delay, bool has_timed_out) const {
-  // Wake-ups and batches add this much to an RTT without any queue.
-  constexpr Duration kToleratedJitter = 2ms;
   if (!recovery_.allows_redundancy()) return RedundancyBudget({});
+  // Hosts that report no queue may still wait for their cores. A retransmission waits too, and fewer copies
+  // would not shorten that, so it counts as distance (journal/handoff-delay-causes.md).
+  const Duration reported_delay = std::max(queue_delay, local_queue_delay_ + peer_queue_delay_);
+  const Duration jitter =
+      std::clamp<Duration>(2 * kMinQueueDelay - reported_delay, 0s, recovery_.get_rtt_excess());
   const bool is_link = role_ == StreamRole::kPeerLink;
-  // After a timeout, a quiet sender's knowledge of the queue may be stale, so it pays the full price.
-  const bool counts_as_busy = is_link || has_timed_out || timeout_count_ > 0;
-  const double min_loss_rate = has_timed_out ? RedundancyBudget::kSuspectedLossRate : 0;
+  const bool suspects_loss = has_timed_out && reported_delay + recovery_.get_rtt_excess() < kAckDelay;
+  const double min_loss_rate = suspects_loss ? RedundancyBudget::kSuspectedLossRate : 0;
   return RedundancyBudget(
       {.loss_rate = std::max(recovery_.get_loss_estimator().get_rate(), min_loss_rate),
-       .base_rtt = recovery_.get_base_rtt(),
-       .queue_delay = std::max(queue_delay, recovery_.get_queue_delay() - kToleratedJitter),
-       .message_rate = counts_as_busy ? RedundancyBudget::kBusyMessageRate : message_rate_.get_rate(),
+       .base_rtt = recovery_.get_base_rtt() + jitter,
+       .queue_delay = std::max(queue_delay, recovery_.get_rtt_excess() - jitter),
+       .message_rate = is_link ? RedundancyBudget::kBusyMessageRate : message_rate_.get_rate(),
        .carries_batches = is_link});
 }
 
@@ -201,12 +205,14 @@ Duration SegmentSender::get_copy_interval() const {
   return interval < 1ms ? 0s : std::min(interval, kMaxRedundancyInterval);
 }
 
-bool SegmentSender::should_send_fec(const SendBuffer& buffer) const {
+bool SegmentSender::should_send_fec(const RedundancyBudget& budget, const SendBuffer& buffer) const {
   // Symbols would only lengthen a backlog, and they do not cover FIN.
   if (buffer.get_unsent_range().get_size() >= kBacklogSize || buffer.is_finished()) return false;
   // They wait for later packets, which on a short path is no faster than a retransmission.
+  const RttEstimator& rtt = recovery_.get_rtt();
   return recovery_.get_message_packet_count() >= kMinFecPacketCount && can_send_fec_ &&
-         recovery_.get_rtt().get_minimum() > kAckDelay && get_budget(0s).allows_fec();
+         (role_ == StreamRole::kPeerLink ? rtt.get_smoothed() : rtt.get_minimum()) > kAckDelay &&
+         budget.allows_fec();
 }
 
 // The time in which the stream fills a datagram, so that the overhead is the same at any rate.
@@ -292,11 +298,11 @@ OffsetRange SegmentSender::select_range(std::size_t max_size, bool attaches_copi
 }
 
 void SegmentSender::write_segment(TimePoint now, OutgoingPacket& packet, bool is_reply, SendBuffer& buffer) {
-  const bool is_coded = should_send_fec(buffer);
-  recovery_.set_fec_active(is_coded);
-  if (!is_coded) fec_encoder_ = {};
   const Duration peer_delay = estimate_peer_delay(now);
   const RedundancyBudget budget = get_budget(local_queue_delay_ + peer_delay);
+  const bool is_coded = should_send_fec(budget, buffer);
+  recovery_.set_fec_active(is_coded);
+  if (!is_coded) fec_encoder_ = {};
   Segment& segment = packet.header.segment.emplace();
   const OffsetRange range = select_range(mtu_.get_datagram_size() - packet.get_size(),
                                          !is_coded && budget.needs_attached_copies(), buffer);

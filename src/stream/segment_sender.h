@@ -37,7 +37,7 @@ class SegmentSender {
 
   StreamRole get_role() const { return role_; }
   RetransmissionTimeout get_timeout() const;
-  // A message that has timed out suggests a loss that the estimate lacks.
+  // A timeout that no delay explains suggests a loss that the estimate lacks.
   RedundancyBudget get_budget(Duration queue_delay, bool has_timed_out = false) const;
   void set_congestion_reported(bool is_reported) { recovery_.set_congestion_reported(is_reported); }
   TrainLossFrame take_train_losses() { return recovery_.take_train_losses(); }
@@ -56,7 +56,7 @@ class SegmentSender {
   // The peer's reported delay, or what its silence suggests.
   Duration estimate_peer_delay(TimePoint now) const;
   Duration get_copy_interval() const;
-  bool should_send_fec(const SendBuffer& buffer) const;
+  bool should_send_fec(const RedundancyBudget& budget, const SendBuffer& buffer) const;
   Duration get_fec_interval(const SendBuffer& buffer) const;
   // The bytes for a packet with room for `max_size`.
   OffsetRange select_range(std::size_t max_size, bool attaches_copies, const SendBuffer& buffer) const;

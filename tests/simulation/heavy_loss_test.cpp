@@ -1,6 +1,4 @@
 // The delay and the cost of commits, handoffs and orders at 30% loss, in virtual time.
-#include <gtest/gtest-spi.h>
-
 #include <set>
 
 #include "sim/simulator/measurement.h"
@@ -53,10 +51,10 @@ TEST(HeavyLossTest, CommitsOfDistantMembersNeedNoRetransmission) {
   EXPECT_LT(to_seconds(measure_p99_commit_latency(kServerRtt)), to_seconds(kMaxCommitLatency));
 }
 
-// The added delay stands for servers that wait for a core. The test fails once the defect is fixed.
-TEST(ExpectedFailureTest, CommitsNeedNoRetransmissionWhilePeerLinksBatch) {
-  const Duration latency = measure_p99_commit_latency(2 * LinkConditions{}.delay);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LT(to_seconds(latency), to_seconds(kMaxCommitLatency)), "latency");
+// The added delay stands for servers that wait for a core.
+TEST(HeavyLossTest, CommitsNeedNoRetransmissionWhilePeerLinksBatch) {
+  EXPECT_LT(to_seconds(measure_p99_commit_latency(2 * LinkConditions{}.delay)),
+            to_seconds(kMaxCommitLatency));
 }
 
 TEST(HeavyLossTest, CopiesOfHandoffMessagesShareTheirSends) {
