@@ -130,7 +130,7 @@ check_mutation "appending records behind an uncommitted fence" log_group/endpoin
 check_mutation "answering without a committed fence" ownership/ownership_table.cpp \
   'if (!row || !row->is_fenced)' 'if (!row)'
 check_mutation "keeping the changes that precede a checkpoint" ownership/resumable_state.cpp \
-  'changes_.clear();' ''
+  'changes_.remove_all();' ''
 check_mutation "omitting FIN from a pass" ownership/resumable_state.cpp \
   'has_fin_(image.has_fin)' 'has_fin_(false)'
 check_mutation "confirming a handoff before its activation is committed" connection/server_connection.cpp \

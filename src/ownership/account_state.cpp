@@ -31,15 +31,13 @@ std::string_view decode_account_name(const ResumableState& state) {
 }
 
 AccountState decode_account_state(const ResumableState& state) {
-  const ResumableState::Image image = state.to_image();
-  AccountState result{.version = image.state_version};
-  core::Reader reader(image.checkpoint);
+  const Bytes checkpoint = state.copy_checkpoint();
+  AccountState result{.version = state.get_state_version()};
+  core::Reader reader(checkpoint);
   reader.read(result.account);
   reader.read(result.predecessors);
   reader.read(result.checkpoint);
-  for (reader = core::Reader(image.changes); !reader.get_remainder().empty();) {
-    ByteView change;
-    reader.read(change);
+  for (const Bytes& change : state.copy_changes()) {
     if (!change.empty() && change.front() == kOwnerChangeType) {
       result.changes.emplace_back(change.begin() + 1, change.end());
     } else if (!result.predecessors.empty()) {

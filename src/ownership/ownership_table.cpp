@@ -51,6 +51,10 @@ void OwnershipTable::restore_row(const OwnershipKey& key, OwnershipRow row) {
   rows_.get_or_add_row(key) = std::move(row);
 }
 
+void OwnershipTable::extend_row(const OwnershipKey& key, StateField field, ByteView data) {
+  if (const OwnershipRow* row = find_row(key); row && row->state) row->state->extend_field(field, data);
+}
+
 void OwnershipTable::erase_row(OwnershipKey key) {
   OwnershipRow* row = rows_.find_row(key);
   if (!row) return;
@@ -61,8 +65,13 @@ void OwnershipTable::erase_row(OwnershipKey key) {
 }
 
 void OwnershipTable::erase_some_rows() {
-  for (std::size_t count = 0; count < kMaxErasedRowCount && has_rows(); ++count)
+  // Freeing this many bytes takes as long as erasing one small row.
+  constexpr std::size_t kSizePerRow = 16 << 10;
+  for (std::size_t count = 0; count < kMaxErasedRowCount && has_rows(); ++count) {
+    const OwnershipRow& row = *find_row(rows_.get_last_key());
+    if (row.state) count += row.state->get_size() / kSizePerRow;
     erase_row(rows_.get_last_key());
+  }
 }
 
 void OwnershipTable::apply_records(std::uint64_t index, ByteView records) {

@@ -47,6 +47,7 @@ class OwnershipTable {
   std::shared_ptr<RowMap::Scan> begin_scan() { return rows_.begin_scan(); }
   std::optional<OwnershipKey> advance_scan(RowMap::Scan& scan) const { return rows_.advance_scan(scan); }
   void restore_row(const OwnershipKey& key, OwnershipRow row);
+  void extend_row(const OwnershipKey& key, StateField field, ByteView data);
   void restore_horizon(std::uint64_t horizon) { header_.horizon = horizon; }
   void erase_row(OwnershipKey key);
   // For an obsolete table: erases as many rows as take a fraction of a millisecond.

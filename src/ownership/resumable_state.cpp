@@ -7,65 +7,79 @@
 namespace hst::replication {
 
 ResumableState::ResumableState(const Image& image)
-    : secret_hash_(image.secret_hash),
-      output_offset_(image.output_offset),
-      output_(image.output.begin(), image.output.end()),
+    : output_offset_(image.output_offset),
       has_fin_(image.has_fin),
       is_current_(image.is_current),
       state_version_(image.state_version),
-      checkpoint_(image.checkpoint.begin(), image.checkpoint.end()),
-      changes_(image.changes.begin(), image.changes.end()) {}
+      output_(image.output),
+      changes_(image.changes),
+      checkpoint_(image.checkpoint),
+      secret_hash_(image.secret_hash) {}
 
 void ResumableState::apply_output(const OutputRecord& record) {
-  // A burst of output must not leave its memory with a connection that is idle afterwards.
-  constexpr std::size_t kMaxSpareCapacity = 4096;
-
-  if (get_unsaved_output().empty()) output_offset_ = record.offset;
+  if (output_.get_size() == 0) output_offset_ = record.offset;
   if (record.saved_offset > output_offset_) {
-    const std::size_t size = std::min(record.saved_offset - output_offset_, get_unsaved_output().size());
-    saved_size_ += size;
+    const std::size_t size = std::min(record.saved_offset - output_offset_, output_.get_size());
+    output_.remove_prefix(size);
     output_offset_ += size;
   }
-  if (2 * saved_size_ >= output_.size()) {
-    output_.erase(output_.begin(), output_.begin() + static_cast<std::ptrdiff_t>(saved_size_));
-    saved_size_ = 0;
-  }
-  output_.insert(output_.end(), record.data.begin(), record.data.end());
-  if (output_.capacity() > 8 * output_.size() + kMaxSpareCapacity) output_.shrink_to_fit();
+  output_.append_bytes(record.data);
   has_fin_ = has_fin_ || record.has_fin;
   is_current_ = false;
 }
 
 void ResumableState::apply_state(const StateRecord& record) {
   if (record.is_checkpoint) {
-    checkpoint_.assign(record.data.begin(), record.data.end());
-    changes_.clear();
+    checkpoint_.remove_all();
+    checkpoint_.append_bytes(record.data);
+    changes_.remove_all();
   } else if (!record.data.empty()) {
-    core::append_values(changes_, record.data);
+    std::array<std::uint8_t, core::kMaxVarintSize> prefix{};
+    core::Writer writer(prefix);
+    writer.write(record.data.size());
+    changes_.append_bytes(ByteView(prefix).first(writer.get_size()));
+    changes_.append_bytes(record.data);
   }
   state_version_ = record.version;
   is_current_ = true;
 }
 
+BlockBuffer ResumableState::* ResumableState::get_member(StateField field) {
+  constexpr std::array kMembers{&ResumableState::output_, &ResumableState::checkpoint_,
+                                &ResumableState::changes_};
+  return kMembers.at(static_cast<std::size_t>(field));
+}
+
 ResumableState::Image ResumableState::to_image() const {
-  return {secret_hash_, output_offset_, get_unsaved_output(), has_fin_,
-          is_current_,  state_version_, checkpoint_,          changes_};
+  return {secret_hash_, output_offset_, output_.get_first_piece(),     has_fin_,
+          is_current_,  state_version_, checkpoint_.get_first_piece(), changes_.get_first_piece()};
+}
+
+std::vector<ResumableState::Extension> ResumableState::list_extensions() const {
+  std::vector<Extension> extensions;
+  for (const StateField field : {StateField::kOutput, StateField::kCheckpoint, StateField::kChanges}) {
+    for (SharedBytes& piece : (this->*get_member(field)).share_later_pieces())
+      extensions.push_back({field, std::move(piece)});
+  }
+  return extensions;
+}
+
+std::vector<Bytes> ResumableState::copy_changes() const {
+  const Bytes bytes = changes_.copy_bytes();
+  std::vector<Bytes> changes;
+  for (core::Reader reader(bytes); !reader.get_remainder().empty();) reader.read(changes.emplace_back());
+  return changes;
 }
 
 ResumeGranted ResumableState::make_grant(LogPosition predecessor, StreamOffset delivered_offset) const {
-  const ByteView output = get_unsaved_output();
-  ResumeGranted grant{.predecessor = predecessor,
-                      .delivered_offset = delivered_offset,
-                      .output_offset = output_offset_,
-                      .output = {output.begin(), output.end()},
-                      .has_fin = has_fin_,
-                      .state_version = state_version_,
-                      .checkpoint = checkpoint_,
-                      .changes = {}};
-  for (core::Reader reader(changes_); !reader.get_remainder().empty();) {
-    reader.read(grant.changes.emplace_back());
-  }
-  return grant;
+  return {.predecessor = predecessor,
+          .delivered_offset = delivered_offset,
+          .output_offset = output_offset_,
+          .output = output_.copy_bytes(),
+          .has_fin = has_fin_,
+          .state_version = state_version_,
+          .checkpoint = copy_checkpoint(),
+          .changes = copy_changes()};
 }
 
 }  // namespace hst::replication

@@ -2,13 +2,16 @@
 #pragma once
 
 #include "hst/replicated_store.h"
-#include "wire/codec.h"
+#include "ownership/block_buffer.h"
 
 namespace hst::replication {
 
+enum class StateField : std::uint8_t { kOutput, kCheckpoint, kChanges };
+constexpr StateField get_last_enumerator(StateField) { return StateField::kChanges; }
+
 class ResumableState {
  public:
-  // Its form in a pass.
+  // Its form in a pass. The extensions follow it.
   struct Image {
     Secret secret_hash{};
     StreamOffset output_offset;
@@ -20,6 +23,12 @@ class ResumableState {
     ByteView changes;
     HST_WIRE_FIELDS(secret_hash, output_offset, output, has_fin, is_current, state_version, checkpoint,
                     changes)
+  };
+
+  // The next bytes of a large field. They stay valid when the state changes.
+  struct Extension {
+    StateField field{};
+    SharedBytes data;
   };
 
   explicit ResumableState(const Secret& secret_hash) : secret_hash_(secret_hash) {}
@@ -34,20 +43,26 @@ class ResumableState {
   bool is_current() const { return is_current_; }
   // Its views are valid until the next record.
   Image to_image() const;
+  std::vector<Extension> list_extensions() const;
+  void extend_field(StateField field, ByteView data) { (this->*get_member(field)).append_bytes(data); }
+  std::size_t get_size() const { return output_.get_size() + checkpoint_.get_size() + changes_.get_size(); }
+  std::uint32_t get_state_version() const { return state_version_; }
+  Bytes copy_checkpoint() const { return checkpoint_.copy_bytes(); }
+  std::vector<Bytes> copy_changes() const;
   ResumeGranted make_grant(LogPosition predecessor, StreamOffset delivered_offset) const;
 
  private:
-  ByteView get_unsaved_output() const { return ByteView(output_).subspan(saved_size_); }
+  static BlockBuffer ResumableState::* get_member(StateField field);
 
-  Secret secret_hash_;
+  // An order changes the members up to `changes_`.
   StreamOffset output_offset_;  // Of the first unsaved byte.
-  Bytes output_;
-  std::size_t saved_size_ = 0;  // The obsolete prefix of `output_`, which is erased once it is half of it.
   bool has_fin_ = false;
   bool is_current_ = false;
   std::uint32_t state_version_ = 0;
-  Bytes checkpoint_;
-  Bytes changes_;  // Each is prefixed with its size.
+  BlockBuffer output_;
+  BlockBuffer changes_;  // Each is prefixed with its size.
+  BlockBuffer checkpoint_;
+  Secret secret_hash_;
 };
 
 }  // namespace hst::replication

@@ -40,7 +40,16 @@ struct PassEnd {
   HST_WIRE_FIELDS(horizon)
 };
 
-using PassItem = std::variant<PassBegin, PassRow, PassEntry, PassEnd>;
+// It follows its row's image, or another extension.
+struct PassExtension {
+  static constexpr std::uint8_t kType = 5;
+  OwnershipKey key;
+  StateField field{};
+  ByteView data;
+  HST_WIRE_FIELDS(key, field, data)
+};
+
+using PassItem = std::variant<PassBegin, PassRow, PassEntry, PassEnd, PassExtension>;
 
 PassRow make_pass_row(const OwnershipKey& key, const OwnershipRow* row) {
   PassRow result{key, {}, {}};
@@ -49,23 +58,43 @@ PassRow make_pass_row(const OwnershipKey& key, const OwnershipRow* row) {
   return result;
 }
 
-}  // namespace
-
-std::size_t TablePass::append_item(const auto& item) {
-  const std::size_t offset = buffer_.size();
-  buffer_.resize(offset + kPrefixSize);
-  core::append_tagged_message(buffer_, item);
-  core::Writer(MutableByteView(buffer_).subspan(offset))
-      .write_fixed<kPrefixSize>(buffer_.size() - offset - kPrefixSize);
-  return buffer_.size() - offset;
+// Returns the number of bytes.
+std::size_t append_item(Bytes& output, const auto& item) {
+  const std::size_t offset = output.size();
+  output.resize(offset + kPrefixSize);
+  core::append_tagged_message(output, item);
+  core::Writer(MutableByteView(output).subspan(offset))
+      .write_fixed<kPrefixSize>(output.size() - offset - kPrefixSize);
+  return output.size() - offset;
 }
 
+}  // namespace
+
 TablePass::TablePass(OwnershipTable& table) : table_(table), scan_(table.begin_scan()) {
-  append_item(PassBegin{table.get_header()});
+  append_item(buffer_, PassBegin{table.get_header()});
 }
 
 void TablePass::append_entry(const storage::EntryView& entry) {
-  if (!has_overflowed()) new_entry_size_ += append_item(PassEntry{entry});
+  if (!has_overflowed()) new_entry_size_ += append_item(waiting_entries_.emplace_back(), PassEntry{entry});
+}
+
+bool TablePass::append_next_item() {
+  if (!extensions_.empty()) {
+    const auto& [field, data] = extensions_.front();
+    image_size_ += append_item(buffer_, PassExtension{extended_key_, field, *data});
+    extensions_.pop_front();
+  } else if (!waiting_entries_.empty()) {
+    buffer_.insert(buffer_.end(), waiting_entries_.front().begin(), waiting_entries_.front().end());
+    waiting_entries_.pop_front();
+  } else if (const std::optional<OwnershipKey> key = table_.advance_scan(*scan_)) {
+    const OwnershipRow* row = table_.find_row(*key);
+    image_size_ += append_item(buffer_, make_pass_row(*key, row));
+    extended_key_ = *key;
+    if (row && row->state) std::ranges::move(row->state->list_extensions(), std::back_inserter(extensions_));
+  } else {
+    return false;
+  }
+  return true;
 }
 
 bool TablePass::has_overflowed() const { return new_entry_size_ > kMaxWaitingEntrySize; }
@@ -80,15 +109,10 @@ ByteView TablePass::take_part(std::size_t base_size) {
   const std::size_t extra_size = std::min(3 * new_entry_size_, kMaxPartSize);
   new_entry_size_ -= std::min(new_entry_size_, extra_size);
   std::size_t size = base_size + extra_size;
-  while (get_pending_size() < size) {
-    const std::optional<OwnershipKey> key = table_.advance_scan(*scan_);
-    if (!key) {
-      append_item(PassEnd{table_.get_header().horizon});
-      is_finished_ = true;
-      size = get_pending_size();
-      break;
-    }
-    image_size_ += append_item(make_pass_row(*key, table_.find_row(*key)));
+  while (get_pending_size() < size && !is_finished_) is_finished_ = !append_next_item();
+  if (is_finished_) {
+    append_item(buffer_, PassEnd{table_.get_header().horizon});
+    size = get_pending_size();
   }
   return ByteView(buffer_).subspan(std::exchange(taken_size_, taken_size_ + size), size);
 }
@@ -118,6 +142,7 @@ PassDecoder::State PassDecoder::apply_item(ByteView input) {
                    if (row.image)
                      table_.restore_row(row.key, OwnershipRow::from_image(*row.image, row.session));
                  },
+                 [&](const PassExtension& part) { table_.extend_row(part.key, part.field, part.data); },
                  [&](const PassEntry& entry) { table_.apply_entry(entry.entry); },
                  [&](const PassEnd& end) { table_.restore_horizon(end.horizon); },
              },

@@ -33,13 +33,17 @@ class TablePass {
 
  private:
   std::size_t get_pending_size() const { return buffer_.size() - taken_size_; }
-  // Returns the number of bytes.
-  std::size_t append_item(const auto& item);
+  // Returns false if no row is left.
+  bool append_next_item();
 
   const OwnershipTable& table_;
   std::shared_ptr<RowMap::Scan> scan_;
   Bytes buffer_;
   std::size_t taken_size_ = 0;  // The obsolete prefix of `buffer_`.
+  // Items that follow `buffer_`: the rest of a large row as it was at its image, and then encoded entries.
+  OwnershipKey extended_key_;
+  std::deque<ResumableState::Extension> extensions_;
+  std::deque<Bytes> waiting_entries_;
   std::size_t new_entry_size_ = 0;
   std::uint64_t image_size_ = 0;
   bool is_finished_ = false;

@@ -145,19 +145,43 @@ void apply_record(OwnershipTable& table, std::uint64_t connection, const Ownersh
   table.apply_entry({.position = table.get_position() + 1, .data = data});
 }
 
-TEST(TablePassTest, SplitsALargeRowAndKeepsOneVersionOfIt) {
+Bytes make_pattern(std::size_t begin, std::size_t end) {
+  Bytes bytes;
+  for (std::size_t offset = begin; offset < end; ++offset)
+    bytes.push_back(static_cast<std::uint8_t>(offset % 251));
+  return bytes;
+}
+
+TEST(TablePassTest, SplitsALargeRowThatChangesBetweenItsParts) {
+  constexpr std::size_t kInitialSize = 1 << 20;
   OwnershipTable table({.index = 1});
   apply_record(table, 1, ActivationRecord{.resume_secret_hash = Secret{}});
-  apply_record(table, 1, StateRecord{/*is_checkpoint=*/true, 1, Bytes(100'000, 1)});
-  const Bytes expected = describe_table(table);
+  apply_record(table, 1, OutputRecord{.data = make_pattern(0, kInitialSize)});
+  apply_record(table, 1, StateRecord{/*is_checkpoint=*/true, 1, make_pattern(1, 200'000)});
+  apply_record(table, 1, StateRecord{/*is_checkpoint=*/false, 1, make_pattern(2, 100'000)});
   TablePass pass(table);
   PassDecoder decoder;
-  while (!pass.is_finished()) {
-    const ByteView part = pass.take_part(1000);
-    EXPECT_LT(part.size(), 1100);
+  StreamOffset saved_offset;
+  std::size_t end_offset = kInitialSize;
+  for (; !pass.is_finished(); end_offset += 100) {
+    saved_offset += 5000;
+    Bytes data;
+    storage::encode_record(OwnershipRecord{ConnectionId{1}, Epoch{1},
+                                           OutputRecord{saved_offset, StreamOffset{end_offset},
+                                                        make_pattern(end_offset, end_offset + 100)}},
+                           data);
+    pass.append_entry({.data = data});
+    table.apply_entry({.data = data});
+    const ByteView part = pass.take_part(10'000);
+    EXPECT_LT(part.size(), 11'000);
     decoder.add_part(part);
   }
-  EXPECT_EQ(describe_table(decoder.take_table()), expected);
+  const OwnershipTable copy = decoder.take_table();
+  const ResumeGranted grant = copy.find_row({ConnectionId{1}, Epoch{1}})->state->make_grant({}, {});
+  EXPECT_EQ(grant.output_offset, saved_offset);
+  EXPECT_TRUE(grant.output == make_pattern(saved_offset.get_value(), end_offset));
+  EXPECT_TRUE(grant.checkpoint == make_pattern(1, 200'000));
+  EXPECT_TRUE(grant.changes == std::vector<Bytes>{make_pattern(2, 100'000)});
 }
 
 TEST(TablePassTest, IncompletePassYieldsNoTable) {
