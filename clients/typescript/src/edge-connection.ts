@@ -4,6 +4,7 @@ import type { GoAway } from "./session-protocol.js";
 
 export const SUBPROTOCOL = "hst.1";
 const ACK_DELAY_MS = 20;
+const CHECKS_PER_TIMEOUT = 8;
 
 /** The part of a WebSocket that browsers and the `ws` package share. */
 export interface EdgeSocket {
@@ -55,12 +56,13 @@ export function runConnection(
 
     // It counts intervals instead of reading a clock, so that a suspended page first reads its pending input.
     function checkSilence(): void {
-      if (++silentIntervalCount > 4) return closeConnection(`the edge was silent for ${timeoutMs} ms`);
-      if (silentIntervalCount === 2 && state === "open") protocol.requestPing();
+      if (++silentIntervalCount > CHECKS_PER_TIMEOUT)
+        return closeConnection(`the edge was silent for ${timeoutMs} ms`);
+      if (silentIntervalCount === CHECKS_PER_TIMEOUT / 2 && state === "open") protocol.requestPing();
       sendOutput();
     }
 
-    const silenceTimer = setInterval(checkSilence, timeoutMs / 4);
+    const silenceTimer = setInterval(checkSilence, timeoutMs / CHECKS_PER_TIMEOUT);
     const removeListener = monitor.addListener(sendOutput);
     socket.binaryType = "arraybuffer";
     socket.addEventListener("open", () => {

@@ -9,7 +9,7 @@ export type { EdgeSession };
 export * from "./types.js";
 
 export interface NodeSessionOptions extends SessionOptions {
-  /** For example `{ ca }`, to trust the cluster's authority instead of the platform's. */
+  /** For example `{ ca }`, to trust the edges' authority instead of the platform's. */
   tls?: SecureContextOptions;
 }
 

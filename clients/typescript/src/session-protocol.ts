@@ -69,7 +69,7 @@ export class SessionProtocol {
   handleDisconnect(reason: string): void {
     this.goAway = undefined;
     if (this.#resumeToken?.length === 0) {
-      this.endSession(Code.NotResumable, `${reason}, and the cluster keeps only one copy of its logs`);
+      this.endSession(Code.NotResumable, `${reason}, and the cluster keeps no logs`);
     } else if (!this.end) {
       this.phase = "disconnected";
     }

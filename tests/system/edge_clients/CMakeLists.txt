@@ -12,3 +12,13 @@ hst_add_consumer_test(java_conformance_test ${check_client} tls -- ${java_comman
 hst_add_consumer_test(java_policy_test ${check_policies} tls ${java_command} SingleOrder)
 hst_add_consumer_test(typescript_conformance_test ${check_client} websocket -- node ${program_directory}/pipe.js)
 hst_add_consumer_test(typescript_policy_test ${check_policies} websocket node ${program_directory}/single-order.mjs)
+
+set(check_faults ${python_command} ${CMAKE_CURRENT_SOURCE_DIR}/check_faults.py)
+hst_add_consumer_test(java_fault_test ${check_faults} ${java_command} Pipe)
+hst_add_consumer_test(typescript_fault_test ${check_faults} node ${program_directory}/pipe.js)
+hst_add_consumer_test(browser_test ${python_command} ${CMAKE_CURRENT_SOURCE_DIR}/check_browser.py
+                      ${PROJECT_SOURCE_DIR}/clients/typescript)
+if(TEST browser_test)
+  set_property(TEST browser_test APPEND PROPERTY ENVIRONMENT_MODIFICATION
+               PATH=path_list_prepend:${PROJECT_BINARY_DIR}/examples/exchange)
+endif()

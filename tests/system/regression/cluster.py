@@ -26,9 +26,9 @@ def encode_order(sequence: int, size: int = 100, reply_size: int = REPLY_SIZE, r
     return ORDER_HEADER.pack(size, 1, 3, sequence, reply_size, reply_count).ljust(size, b"\0")
 
 
-def drop_packets(*matches: str) -> None:
-    """Replaces the namespace's rules by one rule that drops UDP packets for each nftables match."""
-    rules = "".join(f"meta l4proto udp {match} drop;" for match in matches)
+def drop_packets(*matches: str, protocol: str = "udp") -> None:
+    """Replaces the namespace's rules by one rule that drops packets for each nftables match."""
+    rules = "".join(f"meta l4proto {protocol} {match} drop;" for match in matches)
     table = f"table ip faults {{ chain input {{ type filter hook input priority 0; {rules} }}; }}"
     subprocess.run(["nft", f"flush ruleset; {table}"], check=True)
 

@@ -95,7 +95,7 @@ final class SessionProtocol {
 
   void handleDisconnect(String reason) {
     if (wasAccepted() && resumeToken.length == 0) {
-      endSession(Messages.CODE_NOT_RESUMABLE, reason + ", and the cluster keeps only one copy of its logs");
+      endSession(Messages.CODE_NOT_RESUMABLE, reason + ", and the cluster keeps no logs");
     } else if (phase != Phase.ENDED) {
       phase = Phase.DISCONNECTED;
     }
