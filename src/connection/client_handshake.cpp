@@ -20,7 +20,8 @@ ClientHandshake::ClientHandshake(EndpointContext& context, Route route, const So
            .is_from_client = true,
            .is_peer_link = profile.is_peer_link},
           [parameters](ByteView) { return encode_parameters(parameters); },
-          [key = std::move(key)](ByteView) { return key; }) {
+          [key = std::move(key)](ByteView) { return key; }),
+      timeout_duration_(timeout) {
   timer_.start();
   timeout_.start(timeout);
 }
@@ -53,7 +54,10 @@ bool ClientHandshake::handle_packet(const BusyPacket& packet) {
   if (packet.id.token != stream_.get_identity().id.token || stream_.get_identity().received_size > 0)
     return false;
   // The packet is not authenticated, so its delay is bounded.
-  timer_.postpone(context_.now + std::min(packet.retry_delay, context_.config.liveness_timeout / 8));
+  const Duration delay = std::min(packet.retry_delay, context_.config.liveness_timeout / 8);
+  timer_.postpone(context_.now + delay);
+  // A resume that gave up before its turn would join the end of another member's queue.
+  if (resume_point_ && !std::exchange(has_waited_for_turn_, true)) timeout_.start(delay + timeout_duration_);
   is_deferred_ = true;
   return true;
 }

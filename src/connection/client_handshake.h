@@ -42,11 +42,13 @@ class ClientHandshake {
   SocketAddress address_;
   std::optional<ResumePoint> resume_point_;
   HandshakeStream stream_;
+  const Duration timeout_duration_;
   MacField cookie_{};
   RepeatTimer timer_;
   Timeout timeout_;
   std::optional<int> remaining_flight_count_;  // See ConnectionProfile::max_answered_flight_count.
   bool is_deferred_ = false;                   // The server's last answer was BUSY.
+  bool has_waited_for_turn_ = false;           // The first BUSY has extended the timeout.
 };
 
 }  // namespace hst::core

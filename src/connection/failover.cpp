@@ -6,6 +6,11 @@
 #include "wire/successor.h"
 
 namespace hst::core {
+namespace {
+
+constexpr std::size_t kMaxAttemptCountWithoutOwner = 4;
+
+}  // namespace
 
 Failover::Failover(EndpointContext& context, Duration timeout, bool allows_takeover)
     : context_(context),
@@ -38,7 +43,11 @@ std::optional<TakeoverTicket> Failover::make_takeover_ticket(const PossibleOwner
 }
 
 LogMember Failover::select_member() const {
-  const std::vector<LogMember> members = former_owner_->rank_members();
+  std::vector<LogMember> members = former_owner_->rank_members();
+  // The owner's node is last, and probably dead. An attempt there would only wait for its timeout.
+  if (members.size() > 1 && !former_owner_->is_node_running() &&
+      attempt_->index < kMaxAttemptCountWithoutOwner)
+    members.pop_back();
   return members[attempt_->index % members.size()];
 }
 
@@ -75,6 +84,9 @@ void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start
   if (!query) return;
   const QueryKind kind = query->is_fence ? QueryKind::kFenceIfSilent : QueryKind::kProbe;
   if (query->rotation) return owner->query_member(context_, *query->rotation, kind, timeout);
+  // Each member would propose the same fence, and send two replies. Only loss justifies that.
+  if (query->is_first_confirmed_fence && !stream.is_path_lossy())
+    return owner->query_best_member(context_, kind, timeout);
   owner->query_group(context_, kind, timeout);
 }
 

@@ -1,5 +1,6 @@
 #include "connection/possible_owner.h"
 
+#include <algorithm>
 #include <numeric>
 
 #include "connection/cleartext_mac.h"
@@ -29,7 +30,7 @@ void PossibleOwner::update_group(const LogGroup& group) {
   responsive_members_.reset();
 }
 
-std::vector<LogMember> PossibleOwner::rank_members() const {
+std::vector<std::size_t> PossibleOwner::rank_member_indexes() const {
   std::vector<std::size_t> indexes(group_.members.size());
   std::iota(indexes.rbegin(), indexes.rend(), 0);
   // The owner's node stays last. The connection ID spreads a lost owner's clients over the other members.
@@ -37,13 +38,13 @@ std::vector<LogMember> PossibleOwner::rank_members() const {
       question_.connection.get_value() % std::max<std::size_t>(indexes.size() - 1, 1);
   std::rotate(indexes.begin(), indexes.begin() + static_cast<std::ptrdiff_t>(rotation), indexes.end() - 1);
   if (is_owner_preferred_) std::rotate(indexes.begin(), indexes.end() - 1, indexes.end());
+  std::ranges::stable_partition(indexes, [this](std::size_t index) { return index == 0 ? is_node_running() : responsive_members_[index]; });
+  return indexes;
+}
+
+std::vector<LogMember> PossibleOwner::rank_members() const {
   std::vector<LogMember> members;
-  for (const bool is_responsive : {true, false}) {
-    for (const std::size_t index : indexes) {
-      if ((responsive_members_[index] || (index == 0 && is_owner_preferred_)) == is_responsive)
-        members.push_back(group_.members[index]);
-    }
-  }
+  for (const std::size_t index : rank_member_indexes()) members.push_back(group_.members[index]);
   return members;
 }
 
@@ -89,6 +90,11 @@ void PossibleOwner::query_member(EndpointContext& context, std::size_t rotation,
   if (other_count == 0) return;
   send_group_query(context, 1 + (question_.connection.get_value() + rotation) % other_count, kind,
                    failover_timeout);
+}
+
+void PossibleOwner::query_best_member(EndpointContext& context, QueryKind kind,
+                                      Duration failover_timeout) const {
+  send_group_query(context, rank_member_indexes().front(), kind, failover_timeout);
 }
 
 void PossibleOwner::send_fence(EndpointContext& context) const {

@@ -30,6 +30,8 @@ class PossibleOwner {
   // Ignores a group that is empty or not newer than the known one.
   void update_group(const LogGroup& group);
   bool has_group() const { return !group_.members.empty(); }
+  // Whether the owner's own node is known to run.
+  bool is_node_running() const { return responsive_members_[0] || is_owner_preferred_; }
   // The most promising for a resume first.
   std::vector<LogMember> rank_members() const;
   // Ignores a frame for another version of the group.
@@ -45,6 +47,8 @@ class PossibleOwner {
   // Requires has_group(). Successive values of `rotation` select the members other than the owner in turn.
   void query_member(EndpointContext& context, std::size_t rotation, QueryKind kind,
                     Duration failover_timeout) const;
+  // Requires has_group(). Asks the first of rank_members().
+  void query_best_member(EndpointContext& context, QueryKind kind, Duration failover_timeout) const;
   void send_fence(EndpointContext& context) const;
   // Sends the fence to a server that need not be a member, and that answers with the present group.
   void send_lookup(EndpointContext& context, const SocketAddress& address) const;
@@ -62,6 +66,7 @@ class PossibleOwner {
   const DeliveryAnswer& get_answer() const { return answer_; }
 
  private:
+  std::vector<std::size_t> rank_member_indexes() const;
   void query_owner(EndpointContext& context, bool is_fence) const;
   void send_group_query(EndpointContext& context, std::size_t member_index, QueryKind kind,
                         Duration failover_timeout) const;

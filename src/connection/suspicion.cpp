@@ -17,8 +17,9 @@ std::optional<Suspicion::Query> Suspicion::poll_query(TimePoint now, const Silen
   if (last_query_time_ < silence.start_time + silence.timeout / 2) handle_answering_owner();
   std::optional<Query> query;
   if (now >= get_query_time(silence)) {
-    has_sent_fence_ = now >= silence.start_time + silence.timeout;
-    query = {has_sent_fence_, should_back_off(silence) ? std::optional(rotation_++) : std::nullopt};
+    const bool had_sent_fence = std::exchange(has_sent_fence_, now >= silence.start_time + silence.timeout);
+    query = {has_sent_fence_, should_back_off(silence) ? std::optional(rotation_++) : std::nullopt,
+             is_confirmed() && !had_sent_fence};
     last_query_time_ = now;
     if (verdict_ == Verdict::kActive) verdict_ = Verdict::kNone;
   }

@@ -22,6 +22,7 @@ class Suspicion {
     bool is_fence = false;
     // If set, the query goes to one member, which this number selects. Otherwise it goes to all.
     std::optional<std::size_t> rotation;
+    bool is_first_confirmed_fence = false;  // The replies to the probes have missed the owner too.
   };
 
   // Call one of these two whenever the time or the silence may have changed.

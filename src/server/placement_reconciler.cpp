@@ -9,6 +9,8 @@ namespace {
 constexpr Duration kPlacementCheckInterval = std::chrono::milliseconds{500};
 // The sessions can trade here, so their moves wait for an overload to end, unless they may be its cause.
 constexpr int kOverloadDelayFactor = 20;
+// An admission node has only resumed sessions. Their moves would delay the lost owner's other clients.
+constexpr Duration kMaxAdmissionDelay = std::chrono::seconds{2};
 
 }  // namespace
 
@@ -21,7 +23,7 @@ void PlacementReconciler::check_placement(SessionHost& host) {
     misplaced_accounts_.erase(host.state.account);
   } else if (!host.state.is_pinned) {
     misplaced_accounts_.try_emplace(host.state.account, context_.get_time());
-    timer_.set_timeout(is_gateway() ? kPlacementCheckInterval : Duration{});
+    timer_.set_timeout(is_gateway() || !drainer_.is_draining() ? kPlacementCheckInterval : Duration{});
   }
 }
 
@@ -41,6 +43,8 @@ void PlacementReconciler::move_due_sessions() {
   // late, so their overload counts for a shorter time.
   if (now < overload_time_ + delay || now < context_.endpoint.get_peer_overload_time() + delay / 2)
     delay *= kOverloadDelayFactor;
+  if (!is_gateway() && !drainer_.is_draining())
+    delay = std::min(context_.settings.convergence_delay, kMaxAdmissionDelay);
   probe_results_.clear();
   std::vector<SessionHost*> due_hosts;
   for (auto entry = misplaced_accounts_.begin(); entry != misplaced_accounts_.end();) {
