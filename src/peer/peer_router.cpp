@@ -150,10 +150,11 @@ void PeerRouter::probe_target_link(const HandoffTarget& target) {
 
 // Nothing else would reveal that they belong to an earlier process of that source.
 void PeerRouter::probe_dormant_links(const std::string& source_name) {
-  for (const auto& [handle, peer] : peers_by_link_) {
-    if (peer->control_link && !peer->is_target && !peer->is_kept_alive && peer->attempts.empty() &&
-        peer->key.name == source_name)
-      peer->control_link->send_message({.body = ForgottenMessage{}});
+  for (auto link = accepted_links_.lower_bound({source_name, {}});
+       link != accepted_links_.end() && link->first == source_name; ++link) {
+    Peer& peer = *peers_by_link_.at(link->second);
+    if (peer.control_link && !peer.is_kept_alive && peer.attempts.empty())
+      peer.control_link->send_message({.body = ForgottenMessage{}});
   }
 }
 
@@ -301,6 +302,7 @@ void PeerRouter::handle_event(const Event& event) {
   if (accepted != nullptr) {
     const std::string name = select_member_name(accepted->peer);
     probe_dormant_links(name);
+    accepted_links_.emplace(name, event.handle);
     peers_by_link_[event.handle] = std::make_shared<Peer>(Peer{.key = {{}, name}, .control_link = link});
   }
   const std::shared_ptr<Peer> peer = peers_by_link_.at(event.handle);
@@ -316,6 +318,7 @@ void PeerRouter::handle_event(const Event& event) {
     if (peer->control_link) peer->control_link->flush_background_messages(background_pacer_);
   } else if (const auto* closed = std::get_if<Closed>(&event.details)) {
     peers_by_link_.erase(event.handle);
+    accepted_links_.erase({peer->key.name, event.handle});
     offers_.remove_link(event.handle);
     handle_link_failure(*peer, {closed->reason_code, closed->reason});
     if (context_.recorder.get_replicated_store() != nullptr && !peer->is_target)

@@ -83,6 +83,7 @@ class PeerRouter final : public PeerNetwork {
   BackgroundPacer& background_pacer_;
   std::map<PeerKey, std::shared_ptr<Peer>> target_peers_;
   std::map<ConnectionHandle, std::shared_ptr<Peer>> peers_by_link_;
+  absl::btree_set<std::pair<std::string, ConnectionHandle>> accepted_links_;  // With their openers' names.
   OfferQueue offers_;
   BacklogTimer backlog_timer_;  // Valid while an offer is queued.
 };

@@ -1,6 +1,7 @@
 // The counterparts of crash_test.cpp with three copies of each log.
 #include "sim/simulator/replica_checks.h"
 #include "tests/simulation/scripted_testbed.h"
+#include "wire/cleartext_packets.h"
 
 namespace hst::sim {
 namespace {
@@ -103,6 +104,45 @@ TEST(FailoverTest, HandshakeBesideTheFenceSavesARoundTrip) {
     EXPECT_LE(to_seconds(measure_max_delay(testbed, history)),
               to_seconds(kFailoverTimeout + 2 * kRtt + 10ms));
   }
+}
+
+// Counts the client's cleartext packets of one type, by their receiver.
+void count_client_packets(Testbed& testbed, std::uint8_t type, std::map<HostIndex, int>& counts) {
+  testbed.get_network().set_filter([&, type](const Datagram& datagram) {
+    if (datagram.sender == testbed.client.get_index() && datagram.bytes.at(0) == type)
+      ++counts[datagram.receiver];
+    return true;
+  });
+}
+
+TEST(FailoverTest, ConfirmedFenceGoesToOneMember) {
+  Testbed testbed(make_replicated_config(1s));
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(200, 20ms));
+  testbed.run_for(1s);
+  history.allow_failure();
+  testbed.source.kill_process();
+  testbed.run_for(950ms);
+  std::map<HostIndex, int> counts;
+  count_client_packets(testbed, core::GroupQueryPacket::kType, counts);
+  testbed.expect_exact_streams(history);
+  EXPECT_EQ(history.get_resume_count(), 1U);
+  EXPECT_EQ(counts.size(), 1U);
+}
+
+TEST(FailoverTest, ResumeWaitsForBusyMembersInsteadOfTheDeadOwner) {
+  Testbed testbed(make_replicated_config());
+  ConnectionHistory& history = testbed.establish_connection(make_order_workload(300, 20ms));
+  testbed.run_for(1s);
+  history.allow_failure();
+  std::map<HostIndex, int> counts;
+  count_client_packets(testbed, core::HandshakePacket::kType, counts);
+  testbed.source.kill_process();
+  for (const bool is_busy : {true, false}) {
+    for (Host* host : {&testbed.target, &testbed.third_server}) host->get_endpoint().set_busy(is_busy);
+    if (is_busy) testbed.run_for(4s);
+  }
+  testbed.expect_exact_streams(history);
+  EXPECT_FALSE(counts.contains(testbed.source.get_index()));
 }
 
 TEST(FailoverTest, ClientThatOnlyReceivesNoticesADeadOwnerBeforeItsKeepalive) {
