@@ -9,8 +9,10 @@ namespace {
 constexpr Duration kPlacementCheckInterval = std::chrono::milliseconds{500};
 // The sessions can trade here, so their moves wait for an overload to end, unless they may be its cause.
 constexpr int kOverloadDelayFactor = 20;
-// An admission node has only resumed sessions. Their moves would delay the lost owner's other clients.
-constexpr Duration kMaxAdmissionDelay = std::chrono::seconds{2};
+// An admission node has only resumed sessions. Their moves would delay the lost owner's other clients, so
+// they wait for a pause in the resumes.
+constexpr Duration kResumePause = std::chrono::milliseconds{50};
+constexpr Duration kMaxResumeWait = std::chrono::seconds{2};
 
 }  // namespace
 
@@ -23,7 +25,9 @@ void PlacementReconciler::check_placement(SessionHost& host) {
     misplaced_accounts_.erase(host.state.account);
   } else if (!host.state.is_pinned) {
     misplaced_accounts_.try_emplace(host.state.account, context_.get_time());
-    timer_.set_timeout(is_gateway() || !drainer_.is_draining() ? kPlacementCheckInterval : Duration{});
+    last_arrival_time_ = context_.get_time();
+    first_arrival_time_ = std::min(first_arrival_time_, last_arrival_time_);
+    timer_.set_timeout(is_gateway() ? kPlacementCheckInterval : kResumePause);
   }
 }
 
@@ -36,6 +40,9 @@ bool PlacementReconciler::probe_gateway(const ClusterNode& gateway) {
 
 void PlacementReconciler::move_due_sessions() {
   const TimePoint now = context_.get_time();
+  if (!is_gateway() && now < last_arrival_time_ + kResumePause && now - kMaxResumeWait < first_arrival_time_)
+    return timer_.set_deadline(last_arrival_time_ + kResumePause);
+  first_arrival_time_ = kNever;
   const MovePlan plan{.cause = is_gateway() ? MoveCause::kConvergence : MoveCause::kAdmission};
   Duration delay = is_gateway() ? context_.settings.convergence_delay : Duration{};
   if (context_.endpoint.get_queue_delay() > Duration{}) overload_time_ = now;
@@ -43,8 +50,6 @@ void PlacementReconciler::move_due_sessions() {
   // late, so their overload counts for a shorter time.
   if (now < overload_time_ + delay || now < context_.endpoint.get_peer_overload_time() + delay / 2)
     delay *= kOverloadDelayFactor;
-  if (!is_gateway() && !drainer_.is_draining())
-    delay = std::min(context_.settings.convergence_delay, kMaxAdmissionDelay);
   probe_results_.clear();
   std::vector<SessionHost*> due_hosts;
   for (auto entry = misplaced_accounts_.begin(); entry != misplaced_accounts_.end();) {

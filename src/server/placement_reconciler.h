@@ -33,6 +33,9 @@ class PlacementReconciler {
   MoveOperations& operations_;
   // The accounts that belong elsewhere, and since when their sessions could have moved.
   absl::btree_map<std::string, TimePoint> misplaced_accounts_;
+  // Of the misplaced sessions. The first is the earliest since the last check.
+  TimePoint first_arrival_time_ = kNever;
+  TimePoint last_arrival_time_;
   TimePoint overload_time_ = TimePoint::min();        // When this node last had a queue delay.
   absl::btree_map<std::string, bool> probe_results_;  // Of the current check, by gateway name.
   Timer timer_{context_.timers, [this] { move_due_sessions(); }};
