@@ -38,10 +38,13 @@ std::vector<std::size_t> PossibleOwner::rank_member_indexes() const {
       question_.connection.get_value() % std::max<std::size_t>(indexes.size() - 1, 1);
   std::rotate(indexes.begin(), indexes.begin() + static_cast<std::ptrdiff_t>(rotation), indexes.end() - 1);
   if (is_owner_preferred_) std::rotate(indexes.begin(), indexes.end() - 1, indexes.end());
-  std::ranges::stable_partition(indexes, [this](std::size_t index) {
-    return index == 0 ? is_node_running() : responsive_members_[index];
-  });
-  return indexes;
+  std::vector<std::size_t> ranking;
+  for (const bool is_responsive : {true, false}) {
+    std::ranges::copy_if(indexes, std::back_inserter(ranking), [&](std::size_t index) {
+      return (index == 0 ? is_node_running() : responsive_members_[index]) == is_responsive;
+    });
+  }
+  return ranking;
 }
 
 std::vector<LogMember> PossibleOwner::rank_members() const {
