@@ -21,89 +21,6 @@ constexpr Duration kProgressLineInterval = std::chrono::milliseconds{500};
 constexpr std::uint64_t kLevelingAccountsPerGateway = 100;
 constexpr const char* kNoReplyProblem = "no node replied; check that the cluster is running";
 
-// A node that was drained with --keep-logs will return, but until then it replaces no other in a log group.
-enum class ReturningNodes : std::uint8_t { kIncluded, kExcluded };
-
-bool is_remaining(const LogNode& node, const std::vector<std::string>& drained_names,
-                  ReturningNodes returning_nodes) {
-  return std::ranges::count(drained_names, node.name) == 0 &&
-         (!node.is_draining || (node.keeps_logs && returning_nodes == ReturningNodes::kIncluded));
-}
-
-// Every quorum needs a node of a second failure domain, even a drained one, so that node cannot be removed.
-std::string check_second_domain_remains(const std::vector<LogNode>& nodes,
-                                        const std::vector<std::string>& drained_names,
-                                        ReturningNodes returning_nodes) {
-  std::set<std::string> remaining_domains;
-  std::set<std::string> drained_domains;
-  for (const LogNode& node : nodes) {
-    if (std::ranges::count(drained_names, node.name) > 0) {
-      drained_domains.insert(node.failure_domain);
-    } else if (is_remaining(node, drained_names, returning_nodes)) {
-      remaining_domains.insert(node.failure_domain);
-    }
-  }
-  if (remaining_domains.size() != 1 || drained_domains.empty() || drained_domains == remaining_domains)
-    return {};
-  return fmt::format(
-      "only failure_domain={:?} would remain, which cannot commit without the drained nodes; use "
-      "--keep-logs if they will return, or first give all nodes that failure_domain",
-      *remaining_domains.begin());
-}
-
-// A drained node stays a voter where no other node can replace it. Without any remaining node, the drain
-// fails for lack of a holder.
-std::string check_majority_remains(const std::vector<LogNode>& nodes,
-                                   const std::vector<std::string>& drained_names, std::size_t replica_count,
-                                   ReturningNodes returning_nodes) {
-  const auto count_nodes = [&](ReturningNodes mode) -> std::size_t {
-    return std::ranges::count_if(
-        nodes, [&](const LogNode& node) { return is_remaining(node, drained_names, mode); });
-  };
-  const std::size_t remaining_count = count_nodes(returning_nodes);
-  const std::size_t member_count = std::min(replica_count, nodes.size());
-  if (count_nodes(ReturningNodes::kIncluded) == 0 || 2 * remaining_count > member_count) return {};
-  return fmt::format(
-      "only {} of the {} members of each log group would remain, which cannot commit without "
-      "the drained nodes; use --keep-logs if they will return, or first add nodes, or drain and remove fewer "
-      "at a time",
-      remaining_count, member_count);
-}
-
-// Returns why the other nodes could not commit after the removal of `drained_names`, or an empty string.
-std::string find_quorum_problem(const Directory& directory, const std::vector<std::string>& drained_names,
-                                std::size_t replica_count) {
-  const std::vector<LogNode> nodes = list_log_nodes(directory.get_state());
-  for (const ReturningNodes mode : {ReturningNodes::kIncluded, ReturningNodes::kExcluded}) {
-    std::string problem = check_second_domain_remains(nodes, drained_names, mode);
-    if (problem.empty()) problem = check_majority_remains(nodes, drained_names, replica_count, mode);
-    if (problem.empty()) continue;
-    if (mode == ReturningNodes::kExcluded)
-      problem += ", or first undrain the nodes that were drained with --keep-logs";
-    return problem;
-  }
-  return {};
-}
-
-// A node that was drained without --keep-logs does not rejoin as the second failure domain of a log group.
-std::string find_replacement_problem(const Directory& directory,
-                                     const std::vector<std::string>& drained_names) {
-  std::vector<LogNode> nodes = list_log_nodes(directory.get_state());
-  const auto has_single_domain = [&] {
-    return !check_second_domain_remains(nodes, drained_names, ReturningNodes::kIncluded).empty();
-  };
-  if (!has_single_domain()) return {};
-  for (LogNode& node : nodes) {
-    node.keeps_logs = true;
-    if (has_single_domain()) continue;
-    return fmt::format(
-        "only {0} could be the second failure domain, but it is drained; first undrain {0}, drain it with "
-        "--keep-logs, or remove it",
-        node.name);
-  }
-  return {};
-}
-
 }  // namespace
 
 CtlSession::CtlSession(CtlOptions options)
@@ -134,25 +51,11 @@ int CtlSession::locate_account() {
 int CtlSession::drain_nodes() {
   require_directory();
   const NodeNames nodes = expand_node_ranges(options_.node_ranges);
-  const std::size_t replica_count = cluster_.settings.is_log_enabled ? cluster_.settings.replica_count : 1;
-  const bool needs_quorum = !options_.keeps_logs && replica_count > 1;
-  if (replica_count > 1) {
-    const std::string problem = needs_quorum
-                                    ? find_quorum_problem(controller_.get_directory(), nodes, replica_count)
-                                    : find_replacement_problem(controller_.get_directory(), nodes);
-    if (!problem.empty()) throw Error(ErrorKind::kSystem, problem);
-  }
   options_.policy.timeout = options_.drain_timeout.value_or(options_.policy.timeout);
-  OperationResult result = run_operation([&](const Callback& callback) {
+  const OperationResult result = run_operation([&](const Callback& callback) {
     controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs,
                             /*waits_for_resumes=*/!options_.drain_timeout);
   });
-  if (needs_quorum && result.failures.empty() && result.directory_error.empty()) {
-    // A concurrent drain can have passed the same check. The later of the two commits sees both.
-    const std::string problem = find_quorum_problem(controller_.get_directory(), nodes, replica_count);
-    if (!problem.empty())
-      result.failures[nodes.front()] = "undrain this command's nodes, because after another drain " + problem;
-  }
   return finish_moves(result, nodes);
 }
 

@@ -122,6 +122,8 @@ class ClusterController {
   // Commits `change` and then calls `next_step`. If that fails, it reports the error to `callback` instead.
   void run_after_change(const DirectoryChange& change, const Callback& callback,
                         const std::function<void(const DirectoryResult&, const Callback&)>& next_step);
+  // The controller refuses drain marks that leave no valid log group.
+  void commit_drain_change(const DirectoryChange& change, const DirectoryCallback& callback);
   void start_drain(const NodeNames& nodes, const DrainRequest& request, bool keeps_logs,
                    const Callback& callback);
   // `start_callback` runs when each node that is not paused has sent a first reply or failed.
@@ -134,6 +136,7 @@ class ClusterController {
 
   EventLoop& loop_;
   const Duration reply_timeout_;
+  const bool has_log_groups_;
   Directory directory_;
   std::unique_ptr<DirectoryWatcher> watcher_;
   std::size_t pending_command_count_ = 0;

@@ -52,14 +52,19 @@ struct LogRecord {
   Secret log_secret{};                      // Zero for a consumer.
 
   // These only advance, whatever the rank.
+  std::uint64_t start_time = 0;  // Of the first entry, in nanoseconds of Unix time. Zero if it is unknown.
   std::vector<std::string> listed_names;  // Every node that was a member or was proposed, in ascending order.
   LogState state = LogState::kOpen;
   std::uint64_t end_index = 0;                // Follows the seal. Zero while the log is open.
   std::optional<std::uint64_t> end_position;  // Of the seal, if that is known.
   bool may_lack_entries = false;              // A fault beyond P6 may have removed committed entries.
+  bool is_empty = false;  // The sealed table has no row, so the log needs no quorum any more.
 
   const std::string& get_owner_name() const { return members.front().name; }
   const LogRecordMember* find_member(std::string_view name) const;
+  bool has_voter(std::string_view name) const;
+  // Whether the log may need that node for a quorum, now or after the proposed change.
+  bool needs_node(std::string_view name) const;
   // Adds what `other`, a record or request of the same log, knows. Returns whether that changed anything.
   bool merge_record(const LogRecord& other);
   bool operator==(const LogRecord&) const = default;
@@ -80,6 +85,16 @@ class LogRecordStore {
   virtual const LogRecord* look_up_log(Incarnation log) = 0;
   // The same without a question.
   virtual const LogRecord* find_looked_up_log(Incarnation log) const = 0;
+
+  // Whether this node is subscribed in a term that has proved that no record is lost.
+  virtual bool is_verified() const = 0;
+  // How many records need this node, by the newest view, even if it is not on the disk.
+  virtual std::size_t count_duties() const = 0;
+  // Whether that view is complete, and stays so: it has this node's mark of a drain without `--keep-logs`,
+  // and has been from a verified term since.
+  virtual bool is_drain_mark_verified() const = 0;
+  // Changes whenever this node has started with an old disk. Zero before that.
+  virtual std::uint64_t get_disk_epoch() const = 0;
 
  protected:
   ~LogRecordStore() = default;

@@ -112,6 +112,16 @@ struct ReplicationStatus {
   std::vector<std::string> account_blockers;  // Sentences for the operator.
 };
 
+// A node's copy of the newest generation of a log that it has.
+struct LogCopy {
+  Incarnation log;
+  std::uint64_t generation = 0;
+  bool is_established = false;           // The node knows that a quorum has synced the generation's start.
+  std::vector<std::string> voter_names;  // In ascending order.
+
+  bool operator==(const LogCopy&) const = default;
+};
+
 // Counts the distinct under-replicated logs in the `statuses` of a cluster's nodes. That includes each log
 // whose owner has not noticed the restart of a member yet, and one log for each unnoticed restart of a
 // holder.
@@ -141,11 +151,10 @@ class ReplicatedLog final : public ReplicatedStore {
   void set_nodes(std::vector<LogNode> nodes);
   // LogNode::is_draining of this node has the same effect as kDraining.
   void set_node_state(LogNodeState state);
-  // Whether this node has given up every account, membership and closed generation that another node can
-  // take, and a serving node has each of its closed entries.
+  // With a drain mark that does not keep the logs: whether no record needs this node, so that it may be
+  // removed. Otherwise, whether it has given up every account and membership that another node can take.
   bool is_drained() const;
-  // Whether this node is draining without keeping its logs, but a serving owner needs it for its quorum until
-  // another node returns or joins.
+  // Whether this node has that mark, but a record still names it as a voter.
   bool is_removal_unsafe() const;
   // How many copies of this node's closed entries other nodes still need. A drain lowers it.
   std::uint64_t count_missing_copies() const;
@@ -180,6 +189,8 @@ class ReplicatedLog final : public ReplicatedStore {
   // True until each of those sessions has ended, or has a new successor.
   bool is_ending_sessions(std::string_view account) const;
   ReplicationStatus get_status() const;
+  // Makes `copies` a list of this node's copies. Returns whether that has changed it.
+  bool update_copy_list(std::vector<LogCopy>& copies) const;
   AccountStore& get_account_store();
   // As in DeliveryLog.
   LogStatistics get_statistics() const;

@@ -11,6 +11,7 @@
 #include "metadata/simulated_store.h"
 #include "sim/simulator/credentials.h"
 #include "sim/simulator/random.h"
+#include "sim/simulator/record_checker.h"
 #include "support/logging.h"
 
 namespace hst::sim {
@@ -20,6 +21,7 @@ constexpr const char* kControllerName = "controller";
 // The index of a party is the last 4 bytes of its address. Each process has a new one, except a controller.
 constexpr std::uint32_t kControllerIndex = 1;
 constexpr std::size_t kIndexOffset = 12;
+constexpr std::size_t kMaxCheckedRecordCount = 200;
 
 SocketAddress make_party_address(std::uint32_t index) {
   SocketAddress address{.ip = {0xfd}, .port = 1};
@@ -93,6 +95,7 @@ class PartyNetwork {
   Random random{1};
   Duration delay{};
   std::set<std::string> cut_names;
+  RecordChecker checker;
 
  private:
   void set_due_time(Party& party, TimePoint time) {
@@ -151,6 +154,14 @@ class ControllerParty final : public Party {
   void run_due_work(TimePoint now) override {
     store_.advance_time(now);
     controller_.run_due_work();
+    const controller::View* view = controller_.find_verified_view();
+    // The check visits every log, so a large cluster gets it only at the start of a term.
+    const bool is_due =
+        view != nullptr && view->version != checked_version_ &&
+        (view->version.term_id != checked_version_.term_id || view->records.size() < kMaxCheckedRecordCount);
+    if (!is_due) return;
+    checked_version_ = view->version;
+    network_.checker.check_verified_store(*view);
   }
   TimePoint get_next_deadline() const override {
     return std::min(store_.get_next_deadline(), controller_.get_next_deadline());
@@ -160,6 +171,7 @@ class ControllerParty final : public Party {
   PartyNetwork& network_;
   SimulatedStore store_;
   controller::Controller controller_;
+  controller::Version checked_version_;
 };
 
 // What a node's and an operator's party share.
@@ -214,7 +226,10 @@ class NodeParty final : public ClientParty, public EmbeddedNode {
                  .apply_callback = [](const auto&) { return false; },
                  .wake_callback = [this] { network_.wake_party(*this); }},
                 endpoint_, store_, timers_) {
-    client_.add_save_listener([change_callback](const auto&) { change_callback(); });
+    client_.add_save_listener([this, change_callback](const controller::RecordMap& changes) {
+      network_.checker.observe_saved_records(name, changes);
+      change_callback();
+    });
   }
 
   LogRecordStore& get_log_records() { return log_records_; }
@@ -222,6 +237,13 @@ class NodeParty final : public ClientParty, public EmbeddedNode {
   void set_paused(bool is_process_paused) override { is_paused = is_process_paused; }
   bool is_fresh() const override { return client_.is_saved_view_fresh(); }
   controller::NodeClient& get_client() override { return client_; }
+  void check_log(const ReplicatedLog& log) override {
+    const bool is_recovered = !std::exchange(has_listed_copies_, true);
+    if (!log.update_copy_list(copies_)) return;
+    if (is_recovered) checked_copies_ = copies_;
+    network_.checker.check_copies(name, client_.get_saved_view(), std::exchange(checked_copies_, copies_),
+                                  copies_);
+  }
   void handle_event(const Event& event) override { client_.get_client().handle_event(event); }
   void run_due_work(TimePoint now) override {
     timers_.run_due_timers();
@@ -237,6 +259,9 @@ class NodeParty final : public ClientParty, public EmbeddedNode {
   controller::NodeClient client_;
   controller::NodeLogRecords log_records_{client_};
   controller::NodeSpanRecords span_records_{client_};
+  bool has_listed_copies_ = false;
+  std::vector<LogCopy> copies_;
+  std::vector<LogCopy> checked_copies_;
 };
 
 }  // namespace

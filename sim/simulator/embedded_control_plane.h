@@ -23,6 +23,8 @@ class EmbeddedNode {
   virtual controller::NodeClient& get_client() = 0;
   // Its link is cut meanwhile.
   virtual void set_paused(bool is_process_paused) = 0;
+  // Call it after the construction of `log`, and after each of its steps. Throws Violation.
+  virtual void check_log(const ReplicatedLog& log) = 0;
 
  protected:
   ~EmbeddedNode() = default;

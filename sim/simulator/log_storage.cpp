@@ -63,7 +63,9 @@ OpenLog LogStorage::open_log(const std::function<void()>& change_callback) {
     // A node cannot start without a controller, and the checks allow only for the node's own downtime.
     EmbeddedNode& node = environment_.control_plane.start_node(config, disk_, change_callback);
     environment_.control_plane.start_controller();
-    return {.replicated = std::make_unique<ReplicatedLog>(disk_, std::move(config)), .node = &node};
+    OpenLog log{.replicated = std::make_unique<ReplicatedLog>(disk_, std::move(config)), .node = &node};
+    node.check_log(*log.replicated);
+    return log;
   }
   OpenLog log{.local = std::make_unique<DeliveryLog>(disk_, host_.get_config().log)};
   report_contents();

@@ -184,6 +184,7 @@ void Process::run_step() {
   program_->run_due_work();
   const bool is_due = endpoint.get_next_deadline() <= now;
   const std::size_t datagram_count = flush_datagrams();
+  if (log_.node != nullptr) log_.node->check_log(*log_.replicated);
   SIM_REQUIRE(is_due || datagram_count == 0, "driver: {} had a datagram waiting, but a future deadline",
               name);
   SIM_REQUIRE(has_woken_ || event_count + datagram_count == 0,

@@ -154,10 +154,10 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
     requests.is_replaceable = false;
   }
   if (recorded && !requests.is_replaceable) {
+    std::vector<std::string> names = context_.registry.locate_members(requests.examined_successor);
     ActivationQuery query{claim.account, requests.examined_successor, claim.failover_timeout};
     if (idle_release_times_.contains(make_ownership_id(*recorded)))
       query.failover_timeout = std::min(query.failover_timeout, kDefaultClaimFailoverTimeout);
-    std::vector<std::string> names = query.successor.member_names;
     for (const std::string& name : names) context_.send_message(name, query);
     names.push_back(context_.get_node_name());
     return make_claim_reply(claim, ClaimResult::kRedirected, known_epoch, std::move(names));
@@ -281,7 +281,7 @@ void AccountHolder::handle_request(const std::string& sender_name, const RetireR
   update_group(reply.request.row, context_.registry.find_group(row.log));
   HeldLog* log = context_.registry.find_log(row.log);
   if (!log) {
-    reply.is_retired = context_.registry.get_newest_generation(row.log) == UINT64_MAX;
+    reply.is_retired = context_.registry.is_finished(row.log);
   } else if (!log->get_table().is_sealed() && log->get_table().get_position() < row.first_position) {
     log->request_current_table();
   } else if (!log->get_table().has_account_state(row.epoch)) {

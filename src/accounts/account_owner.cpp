@@ -200,8 +200,9 @@ void AccountOwner::repeat_requests(HeldLog& log) {
     Ownership& ownership = ownerships_.at(epoch);
     if (context_.get_time() < ownership.retire_time + PeerTable::kHeartbeatInterval) continue;
     ownership.retire_time = context_.get_time();
-    const RetireRequest request{ownership.account, ownership.predecessors.front()};
-    for (const std::string& name : request.row.member_names) context_.send_message(name, request);
+    RowReference& row = ownership.predecessors.front();
+    for (const std::string& name : context_.registry.locate_members(row))
+      context_.send_message(name, RetireRequest{ownership.account, row});
   }
 }
 

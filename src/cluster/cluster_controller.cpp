@@ -89,6 +89,7 @@ ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& clust
                                      const std::string& account)
     : loop_(loop),
       reply_timeout_(reply_timeout),
+      has_log_groups_(cluster.settings.is_log_enabled && cluster.settings.replica_count > 1),
       directory_({.members = cluster.nodes}),
       client_(std::make_shared<ControlClient>(loop, cluster, reply_timeout)) {
   const auto apply_change = [this](DirectoryChange change) {
@@ -285,10 +286,17 @@ void ClusterController::rebuild_store(const NodeNames& lost_nodes, const std::ve
   send_command({.request = controller::RebuildStore{lost_nodes, status_secrets}}, callback);
 }
 
+void ClusterController::commit_drain_change(const DirectoryChange& change,
+                                            const DirectoryCallback& callback) {
+  send_command(
+      {.request = controller::ChangeDirectory{.change = change, .keeps_valid_groups = has_log_groups_}},
+      callback);
+}
+
 void ClusterController::run_after_change(
     const DirectoryChange& change, const Callback& callback,
     const std::function<void(const DirectoryResult&, const Callback&)>& next_step) {
-  update_directory(change, [=, start_time = read_clock()](const DirectoryResult& result) {
+  commit_drain_change(change, [=, start_time = read_clock()](const DirectoryResult& result) {
     const OperationResult step{.duration = read_clock() - start_time, .directory_error = result.error};
     if (!result.error.empty()) return callback(step);
     next_step(result, include_step(step, callback));
@@ -339,7 +347,7 @@ void ClusterController::start_drain(const NodeNames& nodes, const DrainRequest& 
         drain->result = result;
         finish_step();
       },
-      [=, this] { update_directory(make_mark_change(nodes, true, keeps_logs), handle_commit); });
+      [=, this] { commit_drain_change(make_mark_change(nodes, true, keeps_logs), handle_commit); });
 }
 
 void ClusterController::undrain_nodes(const NodeNames& nodes, const MovePolicy& policy,

@@ -53,7 +53,7 @@ bool Candidate::poll_victory(const SyncedState& synced) {
     voters_[*group_.get_local_slot()] = context_.incarnation;
     integrities_[*group_.get_local_slot()] = group_.get_vote_integrity(context_.disk_witness);
   }
-  if (!group_.is_quorum(voters_) || (may_be_obsolete() && !group_.is_quorum_forced())) return false;
+  if (!group_.is_quorum(voters_)) return false;
   if (best_suffix_) replica_.accept_suffix(std::move(*best_suffix_));
   // A lost term may have replaced them. A fence or seal would then give a wrong offset, a record would repeat
   // an order, and a change of members would hide the loss behind intact copies.
@@ -75,25 +75,6 @@ bool Candidate::has_every_commit() const {
     }
   }
   return has_intact_voter && !is_quorum(members, other_originals);
-}
-
-// Otherwise a node that returns after a long absence could revive a generation that all others have
-// forgotten. Half of the voters can be the old disks of one machine, which look intact.
-bool Candidate::may_be_obsolete() const {
-  const std::vector<Member>& members = group_.get_generation().members;
-  bool may_lack_tombstone = false;
-  std::size_t intact_count = 0;
-  Supporters restarted_originals{};
-  for (std::size_t slot = 0; slot < members.size(); ++slot) {
-    const Incarnation original = members[slot].original;
-    may_lack_tombstone |= integrities_[slot] == CopyIntegrity::kPossiblyEvicted &&
-                          !context_.disk_witness.has_report_of(original);
-    if (members[slot].is_voter && integrities_[slot] == CopyIntegrity::kIntact) ++intact_count;
-    if (voters_[slot] != original) restarted_originals[slot] = original;
-  }
-  // An original forgets no entry, so one in each quorum would show the generation's end.
-  if (!may_lack_tombstone || !is_quorum(members, restarted_originals)) return false;
-  return !has_every_commit() || 2 * intact_count <= count_voters(members);
 }
 
 }  // namespace hst::replication

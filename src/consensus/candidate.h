@@ -22,7 +22,6 @@ class Candidate {
  private:
   // Whether each possible quorum has a member that has voted with an intact copy.
   bool has_every_commit() const;
-  bool may_be_obsolete() const;
 
   ConsensusContext& context_;
   Group& group_;

@@ -24,8 +24,6 @@ class DiskWitness {
   void handle_report(const DiskReport& report);
   // Whether this node's disk lacks batches that its earlier `process` had synced.
   bool is_rolled_back(Incarnation process) const { return rolled_back_processes_.contains(process); }
-  // Whether `process` has sent a report, which no release that evicts tombstones does.
-  bool has_report_of(Incarnation process) const { return positions_.contains(process); }
 
   // The next send_reports() tells `peer` this process's durable position.
   void request_report(Peer& peer) { report_receivers_.emplace(peer.get_name(), &peer); }

@@ -26,6 +26,14 @@ Leader::Leader(ConsensusContext& context, Group& group, const VoterProgress& vot
   }
 }
 
+bool Leader::is_term_established() const {
+  Supporters supporters{};
+  for (std::size_t slot = 0; slot < kMaxMemberCount; ++slot) {
+    if (streams_[slot].synced_index > 0) supporters[slot] = streams_[slot].incarnation;
+  }
+  return replica_.is_established() && group_.is_quorum(supporters);
+}
+
 void Leader::append_entry(std::uint8_t kind, std::uint64_t position, SharedBytes data) {
   replica_.append_entry({term_, position, kind, std::move(data), context_.file_system.get_time()});
 }

@@ -19,6 +19,8 @@ class Leader {
 
   // False while the entries from earlier terms, the generation's last entry or a SealCommand are undecided.
   bool can_append() const { return replica_.get_decided_index() >= barrier_index_; }
+  // Whether a quorum has synced this leader's copy, so that no later term can adopt other entries.
+  bool is_term_established() const;
   void append_records(std::uint64_t position, SharedBytes records);
   // Ignores a fence that it has already appended.
   void append_command(const Command& command);

@@ -24,7 +24,6 @@ std::optional<Message> decode_message(ByteView input) {
       [](const Heartbeat& heartbeat) { return heartbeat.incarnation != Incarnation{}; },
       [](const Append& append) { return is_append_valid(append); },
       [](const Redirect& redirect) { return redirect.generation.is_valid(); },
-      [](const LocationReply& reply) { return reply.generation.is_valid(); },
       [](const auto&) { return true; },
   };
   std::optional<Message> message = decode_tagged<Message>(input);

@@ -92,17 +92,20 @@ struct TakeoverReply {
   HST_WIRE_FIELDS(reply, status_key, group)
 };
 
-// Asks for the groups of all logs that the receiver holds.
-struct LocationQuery {
+// Asks whether the receiver's disk has the record with that rank, which proposes it as a voter.
+struct ProposalQuery {
   static constexpr std::uint8_t kType = 41;
-  HST_WIRE_FIELDS()
+  Incarnation log;
+  std::uint64_t generation = 0;
+  Term term = 0;
+  std::uint64_t sequence = 0;
+  HST_WIRE_FIELDS(log, generation, term, sequence)
 };
 
-// One for each log that the sender holds.
-struct LocationReply {
+struct ProposalConfirmation {
   static constexpr std::uint8_t kType = 42;
-  Generation generation;
-  HST_WIRE_FIELDS(generation)
+  ProposalQuery query;
+  HST_WIRE_FIELDS(query)
 };
 
 // --- Within a log group ---
@@ -130,7 +133,7 @@ struct Progress {
 enum class CopyIntegrity : std::uint8_t {
   kIntact,
   kPossiblyLost,  // Its disk is damaged, or is not the original's, and no leader has renewed the copy since.
-  kPossiblyEvicted,  // The node has evicted tombstones of that owner, so the log may have ended long ago.
+  kPossiblyEvicted,  // Only in stored states. It means the same.
 };
 constexpr CopyIntegrity get_last_enumerator(CopyIntegrity) { return CopyIntegrity::kPossiblyEvicted; }
 
@@ -240,14 +243,12 @@ struct Proposal {
   HST_WIRE_FIELDS(header, command)
 };
 
-// A quorum of `generation` has synced its table and first entry, so no other node is needed for that log.
+// The sender's record, for a member that has missed the end of its generation and reaches no controller.
 struct Redirect {
   static constexpr std::uint8_t kType = 15;
   Generation generation;
-  // Set if the log is sealed and its answers have expired or are lost. After the expiry of a log that lacks
-  // no entry, the history includes `generation` itself.
-  std::optional<std::uint64_t> sealed_end_index;
-  HST_WIRE_FIELDS(generation, sealed_end_index)
+  bool is_finished = false;
+  HST_WIRE_FIELDS(generation, is_finished)
 };
 
 // Asks a member whether it has a sealed log.
@@ -294,7 +295,7 @@ struct ReplicaCountReport {
 using Message =
     std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append, Acknowledgement,
                  GapReport, Rejection, Poll, PollReply, VoteRequest, Vote, Proposal, Redirect, SealQuery,
-                 SealReply, AccountMessage, SessionQuery, LocationQuery, LocationReply, DrainReport,
+                 SealReply, AccountMessage, SessionQuery, ProposalQuery, ProposalConfirmation, DrainReport,
                  DiskReport, ReplicaCountReport, StatePart, TakeoverQuery, TakeoverReply>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.

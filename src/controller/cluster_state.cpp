@@ -4,6 +4,7 @@
 
 #include <algorithm>
 
+#include "controller/drain_rules.h"
 #include "controller/log_records.h"
 #include "controller/record_kinds.h"
 #include "controller/span_records.h"
@@ -30,9 +31,12 @@ const NodeRecord* ClusterState::find_member(std::string_view name) const {
   return entry == nodes_.end() || entry->second.state == MemberState::kRemoved ? nullptr : &entry->second;
 }
 
-std::variant<RecordMap, Refusal> ClusterState::apply_request(const Request& request) const {
+std::variant<RecordMap, Refusal> ClusterState::apply_request(const Request& request, bool is_verified) const {
   Result result = std::visit([this](const auto& body) { return this->plan_changes(body); }, request);
   if (const auto* changes = std::get_if<RecordMap>(&result)) {
+    const auto* publication = std::get_if<PublishNodes>(&request);
+    if (auto refusal = publication != nullptr ? check_removals(*publication, is_verified) : std::nullopt)
+      return *refusal;
     // The store would fail the whole batch.
     for (const auto& [key, record] : *changes) {
       const std::size_t max_size =
@@ -84,6 +88,9 @@ std::optional<Refusal> ClusterState::plan_drain_marks(const std::map<std::string
 ClusterState::Result ClusterState::plan_changes(const ChangeDirectory& request) const {
   RecordMap changes;
   if (const auto refusal = plan_drain_marks(request.change.drain_marks, changes)) return *refusal;
+  if (request.keeps_valid_groups) {
+    if (std::string problem = find_drain_problem(nodes_, changes); !problem.empty()) return Refusal{problem};
+  }
   if (request.clears_overrides) plan_override_deletions([](const std::string&) { return true; }, changes);
   for (const auto& [account, gateway] : request.change.overrides) {
     const NodeRecord* member = find_member(gateway);
@@ -107,6 +114,56 @@ ClusterState::Result ClusterState::plan_changes(const ChangeDirectory& request) 
   return changes;
 }
 
+// A log without rows does not follow its voters' drains, so no holder may be left to finish it.
+void ClusterState::plan_abandoned_logs(std::string_view removed_name,
+                                       const std::set<std::string_view>& member_names,
+                                       RecordMap& changes) const {
+  for (const auto& [number, key] : get_reader_order(removed_name)) {
+    const std::string_view value = view_.get_value(key);
+    if (!key.starts_with(kLogPrefix) || decode_log_state(value) != LogState::kSealed) continue;
+    LogRecord record = decode_log(value);
+    const auto is_holder = [&](const LogRecordMember& member) {
+      return member.is_voter && member_names.contains(member.name);
+    };
+    if (!record.is_empty || std::ranges::any_of(record.members, is_holder)) continue;
+    record.state = LogState::kFinished;
+    plan_value(std::string{key}, encode_log(record), changes);
+  }
+}
+
+std::string ClusterState::find_duty(std::string_view name) const {
+  for (const auto& [number, key] : get_reader_order(name)) {
+    const std::string_view value = view_.get_value(key);
+    if (!key.starts_with(kLogPrefix) || decode_log_state(value) == LogState::kFinished) continue;
+    const LogRecord record = decode_log(value);
+    if (record.needs_node(name))
+      return fmt::format("still votes in log {:016x} of {}", record.log.get_value(), record.get_owner_name());
+  }
+  return {};
+}
+
+std::optional<Refusal> ClusterState::check_removals(const PublishNodes& request, bool is_verified) const {
+  std::set<std::string_view> names(request.lost_nodes.begin(), request.lost_nodes.end());
+  for (const ClusterNode& node : request.nodes) names.insert(node.name);
+  for (const auto& [name, record] : nodes_) {
+    if (record.state == MemberState::kRemoved || names.contains(name)) continue;
+    if (record.state != MemberState::kDraining) {
+      return Refusal{fmt::format(
+          "the cluster file omits {0}, which is not drained{1}; list it, drain it first, or add --lost {0}",
+          name, record.state == MemberState::kMaintenance ? " without --keep-logs" : "")};
+    }
+    const std::string duty = is_verified ? find_duty(name) : "may be needed while too many nodes are absent";
+    if (!duty.empty()) {
+      return Refusal{
+          fmt::format("the cluster file omits {0}, which {1}; start it and the absent nodes until \"hst ctl "
+                      "status\" shows it "
+                      "as drained, or add --lost {0}",
+                      name, duty)};
+    }
+  }
+  return std::nullopt;
+}
+
 ClusterState::Result ClusterState::plan_changes(const PublishNodes& request) const {
   if (std::ranges::count(request.nodes, NodeRole::kGateway, &ClusterNode::role) == 0)
     return Refusal{"the list has no gateway"};
@@ -121,14 +178,10 @@ ClusterState::Result ClusterState::plan_changes(const PublishNodes& request) con
   std::set<std::string_view> removed_names;
   for (const auto& [name, record] : nodes_) {
     if (record.state == MemberState::kRemoved || names.contains(name)) continue;
-    if (record.state != MemberState::kDraining && std::ranges::count(request.lost_nodes, name) == 0) {
-      return Refusal{fmt::format(
-          "the cluster file omits {0}, which is not drained{1}; list it, drain it first, or add --lost {0}",
-          name, record.state == MemberState::kMaintenance ? " without --keep-logs" : "")};
-    }
     removed_names.insert(name);
     plan_value(make_key(kNodePrefix, name), encode_node({MemberState::kRemoved, 0, record.node}), changes);
   }
+  for (const std::string_view name : removed_names) plan_abandoned_logs(name, names, changes);
   if (!removed_names.empty())
     plan_override_deletions([&](const std::string& name) { return removed_names.contains(name); }, changes);
   return changes;
@@ -152,7 +205,9 @@ ClusterState::Result ClusterState::plan_changes(const RegisterProcess& request) 
   const std::string_view value = view_.get_value(key);
   ProcessRecord record = value.empty() ? ProcessRecord{} : decode_process(value);
   if (record.incarnation == request.incarnations.back()) return RecordMap{};
-  if (!value.empty() && std::ranges::count(request.incarnations, record.incarnation) == 0)
+  // An empty view proves nothing about the log's files, and the node itself detects that those are missing.
+  if (!value.empty() && request.incarnations.size() > 1 &&
+      std::ranges::count(request.incarnations, record.incarnation) == 0)
     record.disk_epoch = request.incarnations.back();
   ++record.start_count;
   record.incarnation = request.incarnations.back();
@@ -163,10 +218,8 @@ ClusterState::Result ClusterState::plan_changes(const RegisterProcess& request) 
 // The members are a fact, so only a proposal can be refused.
 ClusterState::Result ClusterState::plan_changes(const RecordLog& request) const {
   for (const std::string& name : request.record.proposed_names) {
-    const LogRecordMember* member = request.record.find_member(name);
     const NodeRecord* node = find_member(name);
-    if ((member == nullptr || !member->is_voter) &&
-        (node == nullptr || node->state == MemberState::kDraining))
+    if (!request.record.has_voter(name) && (node == nullptr || node->state == MemberState::kDraining))
       return Refusal{fmt::format("{:?} is draining or no member, so it cannot become a voter", name)};
   }
   const std::string key = make_log_key(request.record.log);

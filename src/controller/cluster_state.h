@@ -24,8 +24,8 @@ class ClusterState {
   ClusterState(const ClusterState&) = delete;
   ClusterState& operator=(const ClusterState&) = delete;
 
-  // The resulting records have only values.
-  std::variant<RecordMap, Refusal> apply_request(const Request& request) const;
+  // The resulting records have only values. `is_verified` is that of the term.
+  std::variant<RecordMap, Refusal> apply_request(const Request& request, bool is_verified = true) const;
   // Returns the records of `view` whose commits this state has lost, and the terms that include them. If both
   // have changed a record since they diverged, a revocation wins, and otherwise this state. A private record
   // is merged by its kind. Throws Error if a record is malformed.
@@ -45,6 +45,8 @@ class ClusterState {
   const NodeMap& get_nodes() const { return nodes_; }
   // Null for an unknown or removed node.
   const NodeRecord* find_member(std::string_view name) const;
+  // Why the cluster still needs that node, or an empty string. Only a verified term can rely on the latter.
+  std::string find_duty(std::string_view name) const;
   // Of the last commit that every node receives.
   std::uint64_t get_shared_commit_number() const {
     return shared_order_.empty() ? 0 : shared_order_.rbegin()->first;
@@ -62,7 +64,10 @@ class ClusterState {
   Result plan_changes(const RegisterProcess& request) const;
   Result plan_changes(const RecordLog& request) const;
   static Result plan_changes(const RebuildStore&) { return RecordMap{}; }
+  std::optional<Refusal> check_removals(const PublishNodes& request, bool is_verified) const;
   std::optional<Refusal> plan_drain_marks(const std::map<std::string, bool>& marks, RecordMap& changes) const;
+  void plan_abandoned_logs(std::string_view removed_name, const std::set<std::string_view>& member_names,
+                           RecordMap& changes) const;
   // Deletes the overrides to the gateways that pass `is_selected`.
   void plan_override_deletions(const std::function<bool(const std::string&)>& is_selected,
                                RecordMap& changes) const;

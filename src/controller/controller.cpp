@@ -438,7 +438,7 @@ bool Controller::plan_spans() {
 }
 
 std::optional<Refusal> Controller::stage_request(const Request& request) {
-  auto result = term_->state.apply_request(request);
+  auto result = term_->state.apply_request(request, is_verified());
   if (const auto* refusal = std::get_if<Refusal>(&result)) return *refusal;
   term_keeper_.stage_changes(std::get<RecordMap>(std::move(result)));
   return std::nullopt;
@@ -457,11 +457,17 @@ bool Controller::register_process(const ClientLink& link) {
   return true;
 }
 
+// A drained node may have stopped for good. If it has served again since, every running node has that commit.
 void Controller::update_verification() {
-  if (is_verified() ||
-      !list_unverified_nodes(list_members(), term_->subscribed_nodes, term_->lost_nodes).empty()) {
-    return;
+  if (is_verified()) return;
+  std::vector<std::string> excused_nodes = term_->lost_nodes;
+  for (const auto& [name, record] : term_->state.get_nodes()) {
+    if (record.state == MemberState::kDraining && !term_->subscribed_nodes.contains(name) &&
+        term_->state.find_duty(name).empty()) {
+      excused_nodes.push_back(name);
+    }
   }
+  if (!list_unverified_nodes(list_members(), term_->subscribed_nodes, excused_nodes).empty()) return;
   log_info("term verified", {{"term", term_keeper_.get_term()}});
   term_->publisher.mark_verified();
 }

@@ -44,6 +44,8 @@ class Controller {
   bool is_active() const { return term_ && term_->is_active; }
   // Whether enough nodes have subscribed in this term to prove that no private record is lost.
   bool is_verified() const { return term_ && term_->publisher.is_verified(); }
+  // All records, if the term is verified. Otherwise null.
+  const View* find_verified_view() const { return is_verified() ? &term_->state.get_view() : nullptr; }
 
  private:
   struct QueuedCommand {

@@ -41,6 +41,8 @@ class NodeClient {
   void add_apply_listener(RecordListener listener) { apply_listeners_.push_back(std::move(listener)); }
   // Of that update. The default precedes this process's fresh read.
   const Version& get_applied_version() const { return applied_version_; }
+  // Likewise, for each update of the client's view, with all changed records.
+  void add_update_listener(RecordListener listener) { update_listeners_.push_back(std::move(listener)); }
   // Likewise, for the answers to LookUpRecords.
   void add_lookup_listener(RecordListener listener) { lookup_listeners_.push_back(std::move(listener)); }
 
@@ -66,6 +68,7 @@ class NodeClient {
   std::vector<RecordListener> save_listeners_;
   Version applied_version_;
   std::vector<RecordListener> apply_listeners_;
+  std::vector<RecordListener> update_listeners_;
   std::vector<RecordListener> lookup_listeners_;
   std::map<std::string, Request> requests_;
   std::uint64_t subscription_id_ = 0;  // Of the last update.

@@ -18,8 +18,11 @@ NodeLogRecords::NodeLogRecords(NodeClient& client) : client_(client) {
   for (auto entry = records.lower_bound(kLogPrefix);
        entry != records.end() && entry->first.starts_with(kLogPrefix); ++entry) {
     const std::string& value = entry->second.value;
-    if (decode_log_state(value) != LogState::kFinished) changed_logs_.push_back(decode_log_id(value));
+    if (decode_log_state(value) == LogState::kFinished) continue;
+    changed_logs_.push_back(decode_log_id(value));
+    update_duty(value);
   }
+  client.add_update_listener(std::bind_front(&NodeLogRecords::handle_update, this));
   client.add_save_listener(std::bind_front(&NodeLogRecords::handle_save, this));
   client.add_lookup_listener(std::bind_front(&NodeLogRecords::handle_lookup_answer, this));
 }
@@ -28,6 +31,31 @@ const LogRecord* NodeLogRecords::find_log(Incarnation log) const {
   if (const auto entry = decoded_records_.find(log); entry != decoded_records_.end()) return &entry->second;
   const std::string_view value = client_.get_saved_view().get_value(make_log_key(log));
   return value.empty() ? nullptr : &decoded_records_.emplace(log, decode_log(value)).first->second;
+}
+
+void NodeLogRecords::handle_update(const RecordMap& changes) {
+  for (const auto& [key, record] : changes) {
+    if (key.starts_with(kLogPrefix)) update_duty(record.value);
+  }
+  const std::string& name = client_.get_name();
+  const std::string_view node = client_.get_client().get_view().get_value(make_key(kNodePrefix, name));
+  const MemberState state = node.empty() ? MemberState::kServing : decode_node(name, node).state;
+  is_drain_mark_verified_ = (state == MemberState::kDraining || state == MemberState::kRemoved) &&
+                            (is_drain_mark_verified_ || is_verified());
+}
+
+void NodeLogRecords::update_duty(std::string_view value) {
+  if (decode_log_state(value) != LogState::kFinished && decode_log(value).needs_node(client_.get_name())) {
+    needing_logs_.insert(decode_log_id(value));
+  } else {
+    needing_logs_.erase(decode_log_id(value));
+  }
+}
+
+std::uint64_t NodeLogRecords::get_disk_epoch() const {
+  const std::string_view value =
+      client_.get_saved_view().get_value(make_key(kProcessPrefix, client_.get_name()));
+  return value.empty() ? 0 : decode_process(value).disk_epoch;
 }
 
 void NodeLogRecords::handle_save(const RecordMap& changes) {

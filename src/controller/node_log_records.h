@@ -19,8 +19,14 @@ class NodeLogRecords final : public LogRecordStore {
   void submit_log(const LogRecord& request) override;
   const LogRecord* look_up_log(Incarnation log) override;
   const LogRecord* find_looked_up_log(Incarnation log) const override;
+  bool is_verified() const override { return client_.get_client().is_verified(); }
+  std::size_t count_duties() const override { return needing_logs_.size(); }
+  bool is_drain_mark_verified() const override { return is_drain_mark_verified_; }
+  std::uint64_t get_disk_epoch() const override;
 
  private:
+  void handle_update(const RecordMap& changes);
+  void update_duty(std::string_view value);
   void handle_save(const RecordMap& changes);
   // Whether the client's view, which may be unsaved, includes `request`.
   bool is_recorded(const LogRecord& request) const;
@@ -30,6 +36,8 @@ class NodeLogRecords final : public LogRecordStore {
   NodeClient& client_;
   mutable std::map<Incarnation, LogRecord> decoded_records_;  // Only those that find_log() has returned.
   std::vector<Incarnation> changed_logs_;
+  std::set<Incarnation> needing_logs_;  // See count_duties().
+  bool is_drain_mark_verified_ = false;
   std::set<Incarnation> lookup_logs_;                               // For the next question.
   std::map<Incarnation, std::pair<LogRecord, TimePoint>> answers_;  // With their expiry times.
   TimePoint next_lookup_time_ = TimePoint::min();

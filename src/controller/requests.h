@@ -14,6 +14,8 @@ namespace hst::controller {
 struct ChangeDirectory {
   DirectoryChange change;
   bool clears_overrides = false;  // Deletes every override that `change` does not set.
+  // Refuses drain marks that leave no valid log group. Those of a revoked node are set regardless.
+  bool keeps_valid_groups = false;
 };
 
 // Replaces the list of members. Those that stay keep their states.

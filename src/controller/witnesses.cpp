@@ -7,13 +7,13 @@ namespace {
 
 constexpr std::size_t kWitnessDomainCount = 2;
 
+}  // namespace
+
 std::string get_failure_domain(const ClusterNode& node) {
   if (!node.failure_domain.empty()) return node.failure_domain;
   const std::string address = node.format_address(AddressKind::kControl);
   return address.substr(0, address.rfind(':'));
 }
-
-}  // namespace
 
 std::vector<std::string> list_awaited_nodes(const std::vector<ClusterNode>& members,
                                             const Witnesses& witnesses,

@@ -34,42 +34,13 @@ bool is_move_due(const GroupContext& context, const HeldLog& log) {
   return log.get_generation().members[*slot].is_voter && log.is_movable() && is_replaceable(context, log);
 }
 
-// Whether a node that was drained with its logs, and thus will return, has left the group.
-bool has_returning_node(const GroupContext& context, const Group& group) {
-  return std::ranges::any_of(context.nodes.get_returning_names(), [&](const std::string& name) {
-    return !group.get_generation().find_slot(name);
-  });
-}
-
-// Whether the log would lose its quorum with this node, because another member has a fault, or because this
-// node may be removed while one that will return is drained.
+// Whether the log would lose its quorum with this node, because another member has a fault.
 bool is_needed_in_absence(const GroupContext& context, const Group& group) {
   const auto is_remote = [&](const Peer& peer) { return &peer != &context.peers.get_local_peer(); };
   if (!group.get_local_slot() || group.has_usable_quorum(is_remote)) return false;
   for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
     if (slot != group.get_local_slot() && group.get_member_state(slot) != LogMemberState::kCurrent)
       return true;
-  }
-  return context.nodes.is_removable(context.config.node_name) && has_returning_node(context, group);
-}
-
-// Whether this node votes, and the members that stay have no quorum.
-bool needs_removable_voters(const GroupContext& context, const Group& group) {
-  const std::optional<std::size_t> local_slot = group.get_local_slot();
-  return local_slot && group.get_generation().members[*local_slot].is_voter &&
-         !group.has_usable_quorum([&](const Peer& peer) {
-           return !context.nodes.is_removable(peer.get_name()) && !peer.is_stopping();
-         });
-}
-
-bool has_serving_copy(const GroupContext& context, const HeldLog& log, const MemberLagMonitor& lag_monitor) {
-  const Group& group = log.get_group();
-  for (std::size_t slot = 0; slot < group.get_member_count(); ++slot) {
-    const Peer& peer = group.get_member(slot);
-    if (!context.nodes.is_removable(peer.get_name()) && context.peers.is_usable(peer) &&
-        (log.get_id() != context.incarnation || !lag_monitor.is_lagging(log, slot))) {
-      return true;
-    }
   }
   return false;
 }
@@ -127,29 +98,6 @@ bool has_left_groups(const GroupContext& context, const LogRegistry& registry) {
   });
 }
 
-bool is_disk_needed(const GroupContext& context, const LogRegistry& registry,
-                    const MemberLagMonitor& lag_monitor) {
-  return std::ranges::any_of(registry.get_logs(), [&](const auto& entry) {
-    const HeldLog& log = entry.second;
-    if (log.get_table().is_sealed() || has_other_running_owner(context, log)) return false;
-    // Without a quorum, this process cannot seal its log when it stops.
-    return (log.get_id() == context.incarnation && !log.get_group().has_usable_quorum()) ||
-           !has_serving_copy(context, log, lag_monitor);
-  });
-}
-
-bool is_removal_unsafe(const GroupContext& context, const LogRegistry& registry) {
-  return context.nodes.is_removable(context.config.node_name) &&
-         std::ranges::any_of(registry.get_logs(), [&](const auto& entry) {
-           const HeldLog& log = entry.second;
-           const Group& group = log.get_group();
-           // An owner that is not serving may be stopping with the whole cluster.
-           return has_other_running_owner(context, log) &&
-                  group.get_member(kOwnerSlot).get_health().state == LogNodeState::kServing &&
-                  needs_removable_voters(context, group);
-         });
-}
-
 void probe_owners(GroupContext& context, const LogRegistry& registry) {
   for (const auto& [id, log] : registry.get_logs()) {
     if (has_other_running_owner(context, log))
@@ -158,6 +106,10 @@ void probe_owners(GroupContext& context, const LogRegistry& registry) {
 }
 
 bool is_close_complete(const GroupContext& context, const LogRegistry& registry, TimePoint start_time) {
+  if (context.nodes.is_removable(context.config.node_name) && registry.count_duties() > 0 &&
+      context.schedule.get_time() < start_time + context.config.member_timeout) {
+    return false;
+  }
   return std::ranges::all_of(registry.get_logs(), [&](const auto& entry) {
     return context.schedule.get_time() >= start_time + get_close_timeout(context, entry.second, start_time);
   });

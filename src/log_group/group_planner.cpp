@@ -67,28 +67,17 @@ std::vector<Member> plan_group(const storage::FailureDomains& domains,
 }
 
 std::optional<std::vector<Member>> plan_group_without_owner(const storage::FailureDomains& domains,
-                                                            std::vector<MemberOption> options) {
+                                                            std::vector<MemberOption> options,
+                                                            std::size_t min_voter_count) {
   const Member owner = options.front().member;
-  const std::vector<Member> owner_group = plan_group(domains, options);
-  const std::size_t draining_voter_count = std::ranges::count_if(options, [&](const MemberOption& option) {
-    const bool is_draining = option.member.name == owner.name ||
-                             option.suitability == Suitability::kDrainingMember ||
-                             option.suitability == Suitability::kDraining;
-    return is_draining && std::ranges::any_of(owner_group, [&](const Member& member) {
-             return member.is_voter && member.name == option.member.name;
-           });
-  });
-  // With two failure domains, a group can have fewer voters than members. Any two voters are better than a
-  // group that has no majority without its draining nodes.
-  const std::size_t voter_count = count_voters(owner_group);
-  const std::size_t min_voter_count =
-      std::min(domains.get_replica_count(), 2 * draining_voter_count >= voter_count ? 2 : voter_count);
   options.erase(options.begin());
   std::erase_if(options,
                 [](const MemberOption& option) { return option.suitability != Suitability::kServing; });
   if (options.empty()) return std::nullopt;
   std::vector<Member> members = plan_group(domains, options);
-  if (count_voters(members) < min_voter_count || can_domain_commit_alone(domains, members))
+  if (count_voters(members) <
+          std::min(std::max<std::size_t>(2, min_voter_count), domains.get_replica_count()) ||
+      can_domain_commit_alone(domains, members))
     return std::nullopt;
   members.insert(members.begin(), owner)->is_voter = false;
   return members;
@@ -100,18 +89,6 @@ bool can_domain_commit_alone(const storage::FailureDomains& domains, const std::
     if (member.is_voter) voter_names.push_back(member.name);
   }
   return domains.find_surplus_voter(voter_names).has_value();
-}
-
-bool adds_dependence_on_removable_nodes(const NodeIndex& nodes, const storage::FailureDomains& domains,
-                                        const std::vector<Member>& members,
-                                        const std::vector<Member>& next_members) {
-  const auto has_permanent_majority = [&](const std::vector<Member>& group) {
-    const std::size_t permanent_count = std::ranges::count_if(
-        group, [&](const Member& member) { return member.is_voter && !nodes.is_removable(member.name); });
-    return 2 * permanent_count > count_voters(group);
-  };
-  return !has_permanent_majority(next_members) && has_permanent_majority(members) &&
-         !can_domain_commit_alone(domains, members);
 }
 
 }  // namespace hst::replication

@@ -5,7 +5,6 @@
 #include <vector>
 
 #include "consensus/generation.h"
-#include "log_group/node_index.h"
 #include "storage/failure_domains.h"
 
 namespace hst::replication {
@@ -31,18 +30,13 @@ struct MemberOption {
 std::vector<Member> plan_group(const storage::FailureDomains& domains,
                                const std::vector<MemberOption>& options);
 
-// The first of `options` without a vote, and a group of the serving others. Empty if they have fewer
-// voters than a group with that owner, unless that group needs its draining nodes.
+// The first of `options` without a vote, and a group of the serving others. Empty unless that has
+// replica_count voters, or both two and `min_voter_count`.
 std::optional<std::vector<Member>> plan_group_without_owner(const storage::FailureDomains& domains,
-                                                            std::vector<MemberOption> options);
+                                                            std::vector<MemberOption> options,
+                                                            std::size_t min_voter_count);
 
 // Whether the voters of one failure domain are a majority, although the cluster has other domains.
 bool can_domain_commit_alone(const storage::FailureDomains& domains, const std::vector<Member>& members);
-
-// Whether `members` have a valid majority without the removable nodes, and `next_members` have none. Such a
-// change would undo a drain: after the removal of those nodes, the log could never change its members again.
-bool adds_dependence_on_removable_nodes(const NodeIndex& nodes, const storage::FailureDomains& domains,
-                                        const std::vector<Member>& members,
-                                        const std::vector<Member>& next_members);
 
 }  // namespace hst::replication

@@ -4,7 +4,7 @@
 #include <fmt/ranges.h>
 
 #include "hst/events.h"
-#include "log_group/orphan_members.h"
+#include "log_group/member_selection.h"
 
 namespace hst::replication {
 
@@ -73,26 +73,38 @@ bool HeldLog::is_seal_due() const {
                                  (get_group().is_quorum_forced() && id_ != context_.incarnation));
 }
 
-std::optional<std::uint64_t> HeldLog::find_lost_seal_end_index() const {
-  if (table_.is_sealed() || !consensus_->may_lack_entries()) return std::nullopt;
-  // Repair restores a log's end_index on an empty disk, but not its tombstone. It can also report the seal
-  // that this copy holds and has not applied yet.
-  for (const storage::LogDescription& description : context_.storage.get_catalog().list_logs()) {
-    if (description.log == id_ && description.end_index > get_replica().get_end_index())
-      return description.end_index;
-  }
-  return std::nullopt;
+// Whether an election has found no copy of the recorded seal, after a fault beyond P6.
+bool HeldLog::is_seal_lost() const {
+  if (table_.is_sealed() || !consensus_->may_lack_entries()) return false;
+  const LogRecord* record = context_.records.find_log(id_);
+  return record != nullptr && record->end_index > get_replica().get_end_index();
+}
+
+void HeldLog::mark_possibly_lost() {
+  get_mutable_replica().set_integrity(
+      std::max(get_replica().get_state().integrity, CopyIntegrity::kPossiblyLost));
 }
 
 bool HeldLog::is_movable() const {
   // New members would have intact copies, and thus hide a loss.
   if (consensus_->may_lack_entries() || !get_group().has_usable_quorum()) return false;
-  if (table_.is_sealed()) return table_.has_rows() && !has_expired_elsewhere_;
+  if (table_.is_sealed()) return table_.has_rows();
   return context_.peers.is_silent(get_group().get_member(kOwnerSlot));
 }
 
-Command HeldLog::make_close_command() const {
-  return table_.is_sealed() ? Command(MoveCommand{*next_members_}) : CloseCommand{*next_members_};
+Command HeldLog::make_close_command(std::vector<Member> next_members) const {
+  return table_.is_sealed() ? Command(MoveCommand{std::move(next_members)})
+                            : CloseCommand{std::move(next_members)};
+}
+
+std::optional<std::vector<Member>> HeldLog::poll_next_members(const std::vector<Member>& next_members) {
+  if (record_writer_.poll_approval(*consensus_, next_members)) return next_members;
+  const TimePoint now = context_.schedule.get_time();
+  proposal_time_ = std::min(proposal_time_, now);
+  if (now < proposal_time_ + Schedule::kTickInterval) return std::nullopt;
+  // No controller may be active, and a restarted voter counts only together with all others.
+  std::vector<Member> members = context_.selector.renew_originals(get_generation().members);
+  return members == get_generation().members ? std::nullopt : std::optional{std::move(members)};
 }
 
 bool HeldLog::is_renewal_due() const {
@@ -162,9 +174,8 @@ void HeldLog::handle_message(Peer& sender, const GroupHeader& header, const Mess
     consensus_->handle_append(sender, *append);
     // The next message may belong to the generation that these entries start.
     apply_committed_entries();
-  } else if (!slot) {
-    if ((poll || proposal) && get_replica().is_established())
-      context_.peers.send_message(sender, Redirect{get_generation(), {}});
+  } else if (!slot || is_superseded()) {
+    return;
   } else if (!is_current) {
     // The last two come from a leader or a candidate that has missed the end of its generation.
     if (poll || proposal || append || std::holds_alternative<VoteRequest>(message))
@@ -197,12 +208,6 @@ void HeldLog::exchange_owner_report(Peer& sender, const Message& message) {
     context_.peers.send_message(
         sender, PollReply{poll->header, get_replica().get_progress(), term, /*is_granted=*/false});
   }
-}
-
-// Otherwise a node that restarts in a loop would keep all its sealed logs in memory.
-void HeldLog::handle_remote_expiry() {
-  has_expired_elsewhere_ = true;
-  if (recovered_index_ > 0) seal_monitor_->handle_query({id_, context_.config.answer_retention});
 }
 
 SealReply HeldLog::answer_seal_query(const SealQuery& query) {
@@ -241,7 +246,15 @@ void HeldLog::run_update(bool is_tick) {
       table_.has_open_rows() || table_.get_index() < get_replica().get_end_index();
   if (!table_.is_sealed()) owner_monitor_.run_update(get_group(), is_tick, may_have_connections);
   if (is_tick) run_tick();
-  if (!get_group().get_local_slot() && departure_timer_.poll_due(context_.schedule)) {
+  if (is_superseded()) {
+    if (catch_up_timer_.poll_due(context_.schedule)) {
+      requested_generation_ = 0;
+      request_generation(make_generation(*context_.records.find_log(id_)));
+    }
+    return write_changes();
+  }
+  // The owner may have failed before any new member has the generation, and then needs this copy.
+  if (!get_group().get_local_slot() && catch_up_timer_.poll_due(context_.schedule)) {
     context_.peers.probe_peer(get_group().get_member(kOwnerSlot));
     send_inquiry();
   }
@@ -251,7 +264,13 @@ void HeldLog::run_update(bool is_tick) {
   }
   if (needs_leader()) seek_leader();
   consensus_->update_role(writer_.poll_synced_state());
-  if (find_lost_seal_end_index()) return;  // An append or an acknowledgement could commit a second seal.
+  if (is_seal_lost()) {
+    // An append or an acknowledgement could commit a second seal.
+    LogRecord request = *context_.records.find_log(id_);
+    request.state = LogState::kFinished;
+    request.may_lack_entries = true;
+    return context_.records.get_store().submit_log(request);
+  }
   if (Leader* leader = consensus_->find_leader(); leader && leader->can_append()) append_proposals(*leader);
   write_changes();
   if (seal_monitor_) seal_monitor_->run_update(*consensus_);
@@ -259,6 +278,7 @@ void HeldLog::run_update(bool is_tick) {
   state_sender_.run_update(table_, *consensus_);
   if (state_sender_.take_skip()) skipped_generation_ = get_generation().number;
   apply_committed_entries();
+  record_writer_.run_update(*consensus_, table_, has_expired(), is_tick);
 }
 
 void HeldLog::write_changes() {
@@ -308,15 +328,23 @@ void HeldLog::request_disk_reports() {
 
 void HeldLog::update_next_members() {
   next_members_.reset();
-  if (is_movable() && get_group().get_local_slot())
-    next_members_ = select_orphan_members(context_, get_group());
+  // While the owner's process answers, it is about to end.
+  const Peer& owner = get_group().get_member(kOwnerSlot);
+  const bool is_owner_stopping = get_generation().members[kOwnerSlot].is_voter &&
+                                 owner.get_incarnation() == id_ && !context_.peers.is_silent(owner) &&
+                                 !context_.nodes.is_removable(owner.get_name());
+  if (is_movable() && get_group().get_local_slot() && !is_owner_stopping && !is_superseded())
+    next_members_ = context_.selector.select_members(get_generation().members, OwnerRole::kAbsent);
   // A leader that is leaving may know of no node that could join, and one with a lower replica_count selects
   // too few. Any other decides alone, because views differ.
   const Follower* follower = consensus_->find_follower();
   Peer* leader = next_members_ && follower ? follower->find_leader_peer() : nullptr;
-  if (leader && (is_leaving(context_, *leader) || context_.peers.has_lower_replica_count(*leader))) {
-    context_.peers.send_message(*leader,
-                                Proposal{get_replica().get_header(), encode_command(make_close_command())});
+  const LogNode* node = leader != nullptr ? context_.nodes.find_node(leader->get_name()) : nullptr;
+  if (leader &&
+      (node == nullptr || node->is_draining || leader->get_health().state != LogNodeState::kServing ||
+       context_.peers.has_lower_replica_count(*leader))) {
+    context_.peers.send_message(
+        *leader, Proposal{get_replica().get_header(), encode_command(make_close_command(*next_members_))});
   }
 }
 
@@ -330,6 +358,7 @@ void HeldLog::send_inquiry() {
 
 bool HeldLog::needs_leader() const {
   if (!proposals_.is_empty() || context_.schedule.get_time() < table_request_end_time_) return true;
+  if (record_writer_.has_proposal(get_generation())) return true;
   if (table_.is_sealed()) return is_close_due() || !get_replica().is_established() || is_renewal_due();
   // The election for a suspicion overlaps the client's timeout. The feed waits for undecided entries.
   return is_own() || is_seal_due() || next_members_ || owner_monitor_.is_suspicion_confirmed() ||
@@ -365,7 +394,8 @@ void HeldLog::append_proposals(Leader& leader) {
   if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
   if (consensus_->may_lack_entries()) return;  // One of them may be a resume.
   for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
-  if (is_close_due()) leader.append_command(make_close_command());
+  if (auto members = is_close_due() ? poll_next_members(*next_members_) : std::nullopt)
+    leader.append_command(make_close_command(*std::move(members)));
 }
 
 void HeldLog::save_committed_entries(const CommitHistory& history) {
@@ -419,7 +449,8 @@ void HeldLog::start_generation(Replica replica) {
   writer_.end_generation(get_replica());
   replica.retire_entries(get_mutable_replica());
   consensus_ = std::make_unique<Consensus>(context_.consensus, std::move(replica));
-  departure_timer_ = {};
+  catch_up_timer_ = {};
+  proposal_time_ = kNever;
   next_members_.reset();
   if (seal_monitor_) {
     seal_monitor_->handle_new_generation();

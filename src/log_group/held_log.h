@@ -8,6 +8,7 @@
 #include "log_group/group_context.h"
 #include "log_group/inquiry_timer.h"
 #include "log_group/owner_monitor.h"
+#include "log_group/record_writer.h"
 #include "log_group/seal_monitor.h"
 #include "ownership/checkpoint_writer.h"
 #include "ownership/chunk_feeder.h"
@@ -39,8 +40,9 @@ class HeldLog {
   // Whether it is sealed, and its accounts cannot leave or its overdue sessions cannot end, because a quorum
   // needs a silent or failed member.
   bool has_blocked_rows() const;
-  // Whether another member has retired this sealed generation, so that it may never have a quorum again.
-  bool has_expired_elsewhere() const { return has_expired_elsewhere_; }
+  // Whether the record has a later generation. The copy then only learns of commits.
+  bool is_superseded() const { return record_writer_.is_superseded(get_generation()); }
+  RecordWriter& get_record_writer() { return record_writer_; }
   bool is_owner_reachable() const { return owner_monitor_.is_reachable(); }
   bool is_owner_active(Duration max_age) const { return owner_monitor_.is_active(max_age); }
   // Whether it has been sealed for answer_retention, all its accounts have left and all its sessions have
@@ -49,14 +51,9 @@ class HeldLog {
     return table_.is_sealed() && seal_monitor_->has_expired() && table_.get_account_rows().empty() &&
            !table_.has_interrupted_sessions() && context_.schedule.get_time() >= min_expiry_time_;
   }
-  // Set if the log was sealed before, and an election has found no copy of that seal: an old disk has revived
-  // the generation among members that have lost their tombstones. The log must be retired without a further
-  // commit.
-  std::optional<std::uint64_t> find_lost_seal_end_index() const;
   bool is_seal_under_replicated() const {
-    return table_.is_sealed() && !has_expired_elsewhere_ &&
-           (next_members_ || !get_replica().is_established() ||
-            seal_monitor_->is_under_replicated(get_group()));
+    return table_.is_sealed() && (next_members_ || !get_replica().is_established() ||
+                                  seal_monitor_->is_under_replicated(get_group()));
   }
   // Whether clients may still need it, and its members can replace one of themselves without the owner.
   bool is_movable() const;
@@ -76,6 +73,8 @@ class HeldLog {
   void request_pass() { checkpoint_writer_.request_pass(); }
   // Call it before the log is destroyed, unless the process ends.
   void release_storage(const CommitHistory& history);
+  // The disk may lack what this copy has acknowledged.
+  void mark_possibly_lost();
   void force_quorum(const std::vector<std::string>& running_nodes);
 
   // As in ReplicatedStore.
@@ -93,12 +92,13 @@ class HeldLog {
 
   // `message` has a header with this generation or an earlier one.
   void handle_message(Peer& sender, const GroupHeader& header, const Message& message);
-  // Another holder's copy of this sealed generation has expired.
-  void handle_remote_expiry();
   SealReply answer_seal_query(const SealQuery& query);
   void handle_seal_reply(const Peer& sender, const SealReply& reply);
   // This node is a member of `generation`, which it does not have yet.
   void request_generation(const Generation& generation);
+  // Whether the leader may end the generation with `next_members`, or else with the same voters and new
+  // originals. Returns the members if so. Call it in each update until then.
+  std::optional<std::vector<Member>> poll_next_members(const std::vector<Member>& next_members);
   void handle_reconnection(const Peer& peer);
   void run_update(bool is_tick);
 
@@ -119,7 +119,8 @@ class HeldLog {
   void run_tick();
   void request_disk_reports();
   void update_next_members();
-  Command make_close_command() const;
+  Command make_close_command(std::vector<Member> next_members) const;
+  bool is_seal_lost() const;
   void send_inquiry();
   bool needs_leader() const;
   void seek_leader();
@@ -156,9 +157,10 @@ class HeldLog {
   TimePoint table_request_end_time_ = TimePoint::min();
   TimePoint min_expiry_time_ = TimePoint::min();
   TimePoint overdue_end_time_ = TimePoint::min();
-  bool has_expired_elsewhere_ = false;
+  RecordWriter record_writer_{context_, id_};
   InquiryTimer inquiry_timer_;
-  BackoffTimer departure_timer_;
+  BackoffTimer catch_up_timer_;
+  TimePoint proposal_time_ = kNever;         // Since when other voters have been awaiting their approval.
   std::uint64_t requested_generation_ = 0;   // Since the last tick.
   std::optional<SealMonitor> seal_monitor_;  // Set once the log is sealed.
 };

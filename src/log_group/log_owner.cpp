@@ -66,8 +66,9 @@ void LogOwner::run_update(bool is_tick) {
   if (is_tick || expiry_step_index_) append_expiry(*log, *leader);
   if (context_.storage.get_chunks().poll_mark(log->get_id(), log->get_replica().get_end_index()))
     leader->append_command(MarkCommand{});
-  if (next_members_) {
-    close_generation(*leader, *std::exchange(next_members_, std::nullopt));
+  if (auto members = next_members_ ? log->poll_next_members(*next_members_) : std::nullopt) {
+    next_members_.reset();
+    close_generation(*leader, *std::move(members));
   } else if (is_generation_complete(*log, *leader)) {
     close_generation(*leader, log->get_generation().members);
   }
@@ -82,8 +83,8 @@ void LogOwner::observe_commits() {
     is_established_ = is_established_ || log->get_replica().is_established();
     commit_probe_.observe_commits(log->get_replica());
   }
-  // A tombstone has replaced the log if the members sealed it more than answer_retention ago.
-  is_sealed_ = log ? log->get_table().is_sealed() : registry_.find_group(context_.incarnation) != nullptr;
+  is_sealed_ = (log && log->get_table().is_sealed()) ||
+               (is_registered_ && registry_.is_finished(context_.incarnation));
   if (is_sealed_ && !is_seal_requested_ && !failure_) {
     failure_ = log && log->get_consensus().may_lack_entries()
                    ? "this process's log is sealed, because a quorum of its members has lost their copies"
@@ -96,14 +97,14 @@ void LogOwner::observe_commits() {
 // its own disk makes their commits faster.
 bool LogOwner::should_vote() const {
   const HeldLog* log = find_log();
-  return !log || !selector_.get_local_node().is_draining ||
-         (log->get_generation().members[kOwnerSlot].is_voter && log->get_table().has_open_rows());
+  return !selector_.get_local_node().is_draining ||
+         (log && log->get_generation().members[kOwnerSlot].is_voter && log->get_table().has_open_rows());
 }
 
 bool LogOwner::is_vote_settled() const {
   const HeldLog* log = find_log();
   if (!log || is_sealed_ || !has_quorum_ || should_vote()) return true;
-  const std::vector<Member>& selection = context_.selected_members;
+  const std::vector<Member>& selection = selector_.get_own_members();
   return !was_vote_requested_ && !selection.empty() && log->get_replica().is_established() &&
          selection[kOwnerSlot].is_voter == log->get_generation().members[kOwnerSlot].is_voter;
 }
@@ -112,17 +113,19 @@ void LogOwner::run_tick() {
   const HeldLog* log = find_log();
   was_vote_requested_ = should_vote();
   next_members_ = selector_.select_members(log ? log->get_generation().members : std::vector<Member>{},
-                                           was_vote_requested_);
-  context_.selected_members = next_members_.value_or(std::vector<Member>{});
+                                           was_vote_requested_ ? OwnerRole::kVoter : OwnerRole::kNonVoter);
   if (!log) {
-    if (!next_members_ || is_seal_requested_) return;
+    // The first members are final, because they create their copies from the record.
+    if (!next_members_ || is_seal_requested_ || std::exchange(is_registered_, true)) return;
     generation_start_time_ = context_.schedule.get_time();
-    log = &registry_.create_own_log({.log = context_.incarnation,
-                                     .number = 1,
-                                     .begin_index = 0,
-                                     .group_version = 1,
-                                     .log_secret = log_secret_,
-                                     .members = *next_members_});
+    LogRecord record = make_record({.log = context_.incarnation,
+                                    .number = 1,
+                                    .group_version = 1,
+                                    .log_secret = log_secret_,
+                                    .members = *next_members_});
+    record.start_time =
+        std::chrono::nanoseconds{context_.consensus.file_system.get_time().time_since_epoch()}.count();
+    return context_.records.get_store().submit_log(record);
   }
   if (next_members_ == log->get_generation().members) next_members_.reset();
   has_quorum_ = has_spread_quorum(log->get_group());

@@ -46,7 +46,7 @@ class LogOwner {
   // It follows the registry's update.
   void observe_commits();
 
-  // Null until the first members are selected.
+  // Null until the controller has recorded the first members.
   const HeldLog* find_log() const { return registry_.find_log(context_.incarnation); }
   // Whether a quorum has synced the first generation, so that clients may rely on the group.
   bool is_established() const { return is_established_; }
@@ -98,6 +98,7 @@ class LogOwner {
   TimePoint generation_start_time_;
   TimePoint rewrite_time_ = kNever;  // Of `obsolete_generation_`.
   TimePoint restart_time_ = kNever;
+  bool is_registered_ = false;  // Its record has been requested.
   bool is_established_ = false;
   bool has_quorum_ = false;
   bool was_vote_requested_ = true;  // By the last tick's selection.

@@ -2,14 +2,9 @@
 
 #include <utility>
 
+#include "log_group/tombstone.h"
+
 namespace hst::replication {
-namespace {
-
-bool is_expiry_without_loss(const Redirect& redirect) {
-  return redirect.sealed_end_index && redirect.generation.history.end_generation > redirect.generation.number;
-}
-
-}  // namespace
 
 void LogRegistry::recover_logs() {
   std::map<Incarnation, std::vector<Bytes>> passes = context_.storage.take_recovered_passes();
@@ -17,8 +12,10 @@ void LogRegistry::recover_logs() {
   for (const auto& [id, pass] : passes) generations[id] = {};
   for (storage::RecoveredGeneration& recovered : context_.storage.take_recovered_generations()) {
     bool is_used = true;
-    if (recovered.id.number == Tombstones::kStorageGeneration) {
-      is_used = tombstones_.recover_tombstone(recovered.state);
+    if (recovered.id.number == Tombstone::kStorageGeneration) {
+      is_used = context_.records.import_tombstone(recovered);
+    } else if (recovered.id.number == DiskEpoch::kStorageGeneration) {
+      is_used = context_.disk_epoch.recover_epoch(recovered);
     } else if (recovered.id.number == DiskWitness::kStorageGeneration) {
       is_used = context_.consensus.disk_witness.recover_positions(recovered);
     } else {
@@ -34,16 +31,65 @@ void LogRegistry::recover_logs() {
   }
 }
 
-HeldLog& LogRegistry::create_own_log(Generation first_generation) {
-  const Entry entry = make_begin_entry(/*position=*/0, context_.consensus.file_system.get_time());
+void LogRegistry::apply_record_changes() {
+  if (!std::exchange(has_applied_records_, true)) {
+    update_disk_epoch();
+    // The store does not list the finished logs.
+    std::vector<Incarnation> ids;
+    for (const auto& [id, log] : logs_) ids.push_back(id);
+    for (const Incarnation id : ids) {
+      if (const LogRecord* record = context_.records.find_log(id)) apply_record(*record);
+    }
+  }
+  if (!context_.records.has_changed_logs()) return;
+  for (const Incarnation id : context_.records.take_changed_logs())
+    apply_record(*context_.records.find_log(id));
+  context_.schedule.request_update();
+}
+
+void LogRegistry::update_disk_epoch() {
+  context_.disk_epoch.update_epoch(context_.records.get_store().get_disk_epoch());
+  for (auto& [id, log] : logs_) {
+    const std::optional<std::size_t> slot = log.get_group().get_local_slot();
+    if (slot && context_.disk_epoch.is_old_since(log.get_generation().members[*slot].original))
+      log.mark_possibly_lost();
+  }
+}
+
+void LogRegistry::apply_record(const LogRecord& record) {
+  const LogRecordMember* member = record.find_member(context_.config.node_name);
+  const bool is_needed = member != nullptr && record.state != LogState::kFinished;
+  missing_logs_.remove_log(record.log);
+  if (record.end_index > 0 && !is_needed) context_.storage.mark_sealed(record.log, record.end_index);
+  if (HeldLog* log = find_log(record.log)) {
+    log->get_record_writer().handle_record_change();
+    if (record.state == LogState::kFinished ||
+        (member == nullptr && record.rank.generation >= log->get_generation().number)) {
+      log->release_storage(make_generation(record).history);
+      logs_.erase(record.log);
+    }
+  } else if (is_needed && record.rank.generation == 1 && record.state == LogState::kOpen &&
+             context_.is_disk_intact_since(member->original)) {
+    create_first_generation(record);
+  } else if (is_needed) {
+    missing_logs_.add_log(record.log);
+  }
+  if (record.proposed_names.empty()) return;
+  const std::size_t slot = get_term_slot(record.rank.term);
+  if (slot < record.members.size() && record.members[slot].name != context_.config.node_name)
+    confirm_proposal(context_, record, context_.peers.get_peer(record.members[slot].name));
+}
+
+// Each member does so, and can thus seal a log whose owner has crashed before its first message.
+void LogRegistry::create_first_generation(const LogRecord& record) {
+  const Entry entry =
+      make_begin_entry(/*position=*/0, SystemTime{std::chrono::nanoseconds{record.start_time}});
   OwnershipTable table;
   table.apply_entry(to_storage_entry(entry));
-  Replica replica({.generation = std::move(first_generation)}, /*first_index=*/0, {entry});
-  HeldLog& log =
-      logs_.try_emplace(context_.incarnation, context_, std::move(replica), std::move(table)).first->second;
+  Replica replica({.generation = make_generation(record)}, /*first_index=*/0, {entry});
+  HeldLog& log = logs_.try_emplace(record.log, context_, std::move(replica), std::move(table)).first->second;
   context_.schedule.request_tick();
-  log.get_consensus().lead_first_term();
-  return log;
+  if (record.log == context_.incarnation) log.get_consensus().lead_first_term();
 }
 
 HeldLog* LogRegistry::install_transfer(const Append& append, OwnershipTable table) {
@@ -52,8 +98,7 @@ HeldLog* LogRegistry::install_transfer(const Append& append, OwnershipTable tabl
   if (!slot) return nullptr;
   ReplicaState state = context_.make_initial_state(generation);
   HeldLog* log = find_log(generation.log);
-  if (!log && tombstones_.may_have_evicted(generation.get_owner_name(), generation.members[*slot].original))
-    state.integrity = CopyIntegrity::kPossiblyEvicted;
+  missing_logs_.remove_log(generation.log);
   Replica replica(std::move(state), append.suffix.first_index,
                   copy_entries_before(append.suffix, table.get_index()));
   if (table.get_index() > generation.begin_index + 1) replica.advance_commit_index(table.get_index());
@@ -76,26 +121,47 @@ const HeldLog* LogRegistry::find_log(Incarnation log) const {
 std::uint64_t LogRegistry::get_newest_generation(Incarnation log) const {
   if (const HeldLog* held_log = find_log(log))
     return held_log->get_table().is_sealed() ? UINT64_MAX : held_log->get_generation().number;
-  const Tombstone* tombstone = tombstones_.find_tombstone(log);
-  if (!tombstone) return 0;
-  return tombstone->is_sealed() ? UINT64_MAX : tombstone->redirect.generation.number;
+  const LogRecord* record = context_.records.find_log(log);
+  return record == nullptr ? 0 : record->state == LogState::kOpen ? record->rank.generation : UINT64_MAX;
+}
+
+bool LogRegistry::is_finished(Incarnation log) const {
+  if (log == context_.incarnation && is_own_log_finished_) return true;
+  const LogRecord* record = find_log(log) ? nullptr : context_.records.find_known_log(log);
+  return record != nullptr && record->state == LogState::kFinished;
 }
 
 bool LogRegistry::has_expired_without_loss(Incarnation log) const {
-  const Tombstone* tombstone = tombstones_.find_tombstone(log);
-  return tombstone && is_expiry_without_loss(tombstone->redirect);
+  const LogRecord* record = context_.records.find_known_log(log);
+  return record != nullptr && record->state == LogState::kFinished && !record->may_lack_entries;
+}
+
+void LogRegistry::locate_log(Incarnation log) {
+  if (!find_log(log) && !context_.records.find_log(log)) context_.records.get_store().look_up_log(log);
+}
+
+std::vector<std::string> LogRegistry::locate_members(Successor& reference) {
+  update_group(reference, find_group(reference.log));
+  std::vector<std::string> names = reference.member_names;
+  const auto is_absent = [&](const std::string& name) {
+    return context_.nodes.is_removable(name) || context_.peers.is_silent(context_.peers.get_peer(name));
+  };
+  if (std::ranges::all_of(names, is_absent)) locate_log(reference.log);
+  if (is_finished(reference.log) && std::ranges::count(names, context_.config.node_name) == 0)
+    names.push_back(context_.config.node_name);
+  return names;
 }
 
 const LogGroup* LogRegistry::find_group(Incarnation log) const {
-  if (const HeldLog* held_log = find_log(log)) return &held_log->get_group().get_log_group();
-  const Tombstone* tombstone = tombstones_.find_tombstone(log);
-  return tombstone ? &tombstone->group : nullptr;
+  const HeldLog* held_log = find_log(log);
+  if (held_log && !held_log->is_superseded()) return &held_log->get_group().get_log_group();
+  return context_.records.find_group(log);
 }
 
 const Secret* LogRegistry::find_log_secret(Incarnation log) const {
   if (const HeldLog* held_log = find_log(log)) return &held_log->get_generation().log_secret;
-  const Tombstone* tombstone = tombstones_.find_tombstone(log);
-  return tombstone ? &tombstone->redirect.generation.log_secret : nullptr;
+  const LogRecord* record = context_.records.find_known_log(log);
+  return record != nullptr ? &record->log_secret : nullptr;
 }
 
 DeliveryAnswer LogRegistry::answer_query(const OwnershipId& ownership,
@@ -104,8 +170,9 @@ DeliveryAnswer LogRegistry::answer_query(const OwnershipId& ownership,
   if (HeldLog* log = find_log(ownership.incarnation)) {
     return log->answer_query(to_key(ownership), positions, query, failover_timeout);
   }
-  if (const Tombstone* tombstone = tombstones_.find_tombstone(ownership.incarnation)) {
-    return {tombstone->is_sealed() ? DeliveryState::kUnknown : DeliveryState::kPending, {}};
+  if (const LogRecord* record = context_.records.find_log(ownership.incarnation)) {
+    const bool has_no_table = record->state == LogState::kFinished || missing_logs_.is_lost(record->log);
+    return {has_no_table ? DeliveryState::kUnknown : DeliveryState::kPending, {}};
   }
   // This node may have lost its disk, so it must not end a query that another member can answer.
   const DeliveryAnswer answer = context_.storage.find_unreplicated_delivery(ownership, positions);
@@ -124,11 +191,19 @@ void LogRegistry::handle_group_message(Peer& sender, const GroupHeader& header, 
   std::optional<OwnershipTable> table =
       append && append->generation ? state_receiver_.take_table(sender, *append) : std::nullopt;
   HeldLog* log = find_log(header.log);
-  if (!log) {
-    const Tombstone* tombstone = tombstones_.find_tombstone(header.log);
-    if (tombstone && tombstone->covers_generation(header.generation, context_.config.node_name)) {
-      return context_.peers.send_message(sender, tombstone->redirect);
+  if (!log || log->get_generation().number != header.generation) {
+    const LogRecord* record = context_.records.find_log(header.log);
+    if (!log && !record) return report_unknown_log(sender, header, message);
+    const bool is_former_member = record && record->rank.generation == header.generation &&
+                                  record->find_member(context_.config.node_name) == nullptr;
+    // A holder of a later generation sends that instead.
+    const bool has_later_copy = log && log->get_generation().number > header.generation;
+    if (record && !has_later_copy && (has_generation_ended(*record, header.generation) || is_former_member)) {
+      if (record->rank.generation == 0) return;
+      return context_.peers.send_message(
+          sender, Redirect{make_generation(*record), record->state == LogState::kFinished});
     }
+    if (const auto* reply = std::get_if<PollReply>(&message)) missing_logs_.handle_reply(sender, *reply);
   }
   if (!log || log->get_generation().number < header.generation) {
     if (!table) return report_missing_generation(sender, header, message);
@@ -137,6 +212,12 @@ void LogRegistry::handle_group_message(Peer& sender, const GroupHeader& header, 
     log->install_state(*append, std::move(*table));
   }
   if (log) log->handle_message(sender, header, message);
+}
+
+// A GapReport would make the leader send entries that this node cannot take. It asks for them once it has the
+// record.
+void LogRegistry::report_unknown_log(Peer& sender, const GroupHeader& header, const Message& message) {
+  if (!std::holds_alternative<Append>(message)) report_missing_generation(sender, header, message);
 }
 
 void LogRegistry::report_missing_generation(Peer& sender, const GroupHeader& header, const Message& message) {
@@ -150,66 +231,48 @@ void LogRegistry::report_missing_generation(Peer& sender, const GroupHeader& hea
 void LogRegistry::handle_seal_query(Peer& sender, const SealQuery& query) {
   if (HeldLog* log = find_log(query.log))
     return context_.peers.send_message(sender, log->answer_seal_query(query));
-  const Tombstone* tombstone = tombstones_.find_tombstone(query.log);
-  const bool has_expired = tombstone && tombstone->is_sealed();
-  context_.peers.send_message(sender,
-                              SealReply{query.log, has_expired ? std::nullopt : std::optional(Progress{})});
+  // The sender asks again in a second.
+  if (context_.records.find_log(query.log) == nullptr) return;
+  context_.peers.send_message(
+      sender, SealReply{query.log, is_finished(query.log) ? std::nullopt : std::optional(Progress{})});
 }
 
 void LogRegistry::handle_seal_reply(const Peer& sender, const SealReply& reply) {
   if (HeldLog* log = find_log(reply.log)) log->handle_seal_reply(sender, reply);
 }
 
-void LogRegistry::handle_redirect(const Peer& sender, const Redirect& redirect) {
-  const Generation& generation = redirect.generation;
-  HeldLog* log = find_log(generation.log);
-  if (!log) return tombstones_.merge_tombstone(sender.get_name(), redirect);
-  if (generation.number < log->get_generation().number) {
-    // The sender's copy has expired before the log's last move, so the new generation may never get a quorum.
-    // Without one, a recovered copy cannot apply its seal, and would not expire.
-    if (is_expiry_without_loss(redirect) && !log->get_replica().is_established() &&
-        !log->get_table().is_sealed())
-      retire_log(*log, redirect);
-    return;
-  }
-  // A holder answers until its own copy expires, which it would not if it has missed an account's retirement.
-  if (log->get_table().is_sealed() && redirect.sealed_end_index &&
-      generation.number == log->get_generation().number && log->get_table().get_account_rows().empty())
-    return log->handle_remote_expiry();
-  if (redirect.sealed_end_index || !generation.find_slot(context_.config.node_name)) {
-    retire_log(*log, redirect);
-  } else {
-    log->request_generation(generation);
+// Only a record releases a copy.
+void LogRegistry::handle_redirect(const Redirect& redirect) {
+  HeldLog* log = find_log(redirect.generation.log);
+  if (!log) return;
+  if (redirect.is_finished) {
+    is_own_log_finished_ |= log->get_id() == context_.incarnation;
+  } else if (redirect.generation.find_slot(context_.config.node_name)) {
+    log->request_generation(redirect.generation);
   }
 }
 
-void LogRegistry::retire_log(HeldLog& log, const Redirect& redirect) {
-  const Incarnation id = log.get_id();
-  tombstones_.add_tombstone(redirect);
-  log.release_storage(redirect.generation.history);
-  logs_.erase(id);
+void LogRegistry::handle_proposal_query(Peer& sender, const ProposalQuery& query) {
+  const LogRecord* record = context_.records.find_log(query.log);
+  if (record != nullptr && record->rank == LogRank{query.generation, query.term, query.sequence})
+    confirm_proposal(context_, *record, sender);
+}
+
+void LogRegistry::handle_proposal_confirmation(const Peer& sender, const ProposalConfirmation& confirmation) {
+  if (HeldLog* log = find_log(confirmation.query.log))
+    log->get_record_writer().handle_confirmation(sender, confirmation);
 }
 
 void LogRegistry::handle_reconnection(const Peer& peer) {
   for (auto& [id, log] : logs_) log.handle_reconnection(peer);
   state_receiver_.handle_reconnection(peer);
-  tombstone_sender_.handle_reconnection(peer);
 }
 
 void LogRegistry::run_update(bool is_tick) {
-  if (is_tick) tombstone_sender_.run_tick();
-  for (auto entry = logs_.begin(); entry != logs_.end();) {
-    HeldLog& log = entry++->second;
-    log.run_update(is_tick);
-    if (log.has_expired()) {
-      const bool is_complete = !log.get_table().may_lack_entries();
-      retire_log(log, {is_complete ? log.make_ended_generation() : log.get_generation(),
-                       log.get_table().get_sealed_end_index()});
-    } else if (const std::optional<std::uint64_t> end_index = log.find_lost_seal_end_index()) {
-      // This copy does not show which of the generation's entries are committed, so the history omits it.
-      retire_log(log, {log.get_generation(), end_index});
-    }
-  }
+  for (auto& [id, log] : logs_) log.run_update(is_tick);
+  if (is_tick) missing_logs_.run_tick();
+  // A clone of this node has registered. The verdict must not wait for a later process and a later fault.
+  if (is_tick) context_.disk_epoch.update_epoch(context_.records.get_store().get_disk_epoch());
   if (is_tick) state_receiver_.run_tick();
   context_.release_queue.run_update();
   context_.table_disposer.run_update();

@@ -1,21 +1,21 @@
-// All logs that this node holds or has held: it creates and retires them, and routes their messages.
+// The logs that this node holds. It creates and releases them as their records say, and routes their
+// messages.
 #pragma once
 
 #include <map>
 
 #include "log_group/held_log.h"
-#include "log_group/tombstone_sender.h"
-#include "log_group/tombstones.h"
+#include "log_group/missing_logs.h"
 
 namespace hst::replication {
 
 class LogRegistry {
  public:
-  explicit LogRegistry(GroupContext& context) : context_(context), tombstones_(context) {}
+  explicit LogRegistry(GroupContext& context) : context_(context) {}
 
   void recover_logs();
-  // Starts this incarnation's log.
-  HeldLog& create_own_log(Generation first_generation);
+  // It precedes all other work of an update.
+  void apply_record_changes();
 
   HeldLog* find_log(Incarnation log);
   const HeldLog* find_log(Incarnation log) const;
@@ -24,9 +24,20 @@ class LogRegistry {
 
   // As in ReplicatedLog.
   std::uint64_t get_newest_generation(Incarnation log) const;
-  // Whether a tombstone proves that the log was complete, and had no account row left.
+  // Whether the record proves that the log was complete, and had no account row left.
   bool has_expired_without_loss(Incarnation log) const;
+  // How many logs need this node by their records, except those that are lost.
+  std::size_t count_duties() const {
+    const std::size_t count = context_.records.get_store().count_duties();
+    return count - std::min(count, missing_logs_.count_lost_duties());
+  }
+  // Whether this node knows that the log is finished.
+  bool is_finished(Incarnation log) const;
+  // Returns the nodes to ask about `reference`, and gives it the newest members that this node knows. If none
+  // of them can answer, a later call has those of the controller. This node answers for a finished log.
+  std::vector<std::string> locate_members(Successor& reference);
   // As in ReplicatedStore.
+  void locate_log(Incarnation log);
   const LogGroup* find_group(Incarnation log) const;
   const Secret* find_log_secret(Incarnation log) const;
   DeliveryAnswer answer_query(const OwnershipId& ownership, DeliveryStore::ObservedPositions positions,
@@ -41,7 +52,9 @@ class LogRegistry {
   }
   void handle_seal_query(Peer& sender, const SealQuery& query);
   void handle_seal_reply(const Peer& sender, const SealReply& reply);
-  void handle_redirect(const Peer& sender, const Redirect& redirect);
+  void handle_redirect(const Redirect& redirect);
+  void handle_proposal_query(Peer& sender, const ProposalQuery& query);
+  void handle_proposal_confirmation(const Peer& sender, const ProposalConfirmation& confirmation);
   void handle_reconnection(const Peer& peer);
   void run_update(bool is_tick);
 
@@ -57,15 +70,19 @@ class LogRegistry {
  private:
   // Null if this node is no member of the generation of `append`.
   HeldLog* install_transfer(const Append& append, OwnershipTable table);
+  void report_unknown_log(Peer& sender, const GroupHeader& header, const Message& message);
   void report_missing_generation(Peer& sender, const GroupHeader& header, const Message& message);
-  void retire_log(HeldLog& log, const Redirect& redirect);
+  void apply_record(const LogRecord& record);
+  void create_first_generation(const LogRecord& record);
+  void update_disk_epoch();
   void update_disk_witness();
 
   GroupContext& context_;
   std::map<Incarnation, HeldLog> logs_;
   StateReceiver state_receiver_{context_.schedule, context_.table_disposer};
-  Tombstones tombstones_;  // A held log may have an obsolete one, from a generation that it had left.
-  TombstoneSender tombstone_sender_{context_, logs_, tombstones_};
+  MissingLogs missing_logs_{context_};
+  bool is_own_log_finished_ = false;  // According to a Redirect.
+  bool has_applied_records_ = false;
 };
 
 }  // namespace hst::replication

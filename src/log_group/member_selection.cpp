@@ -1,8 +1,26 @@
 #include "log_group/member_selection.h"
 
 #include <algorithm>
+#include <tuple>
 
 namespace hst::replication {
+namespace {
+
+// An absent owner's node has a slot even if the log does not rely on it.
+bool is_slot_reserved(const std::vector<Member>& members, std::size_t slot) {
+  return slot == kOwnerSlot && !members[slot].is_voter;
+}
+
+std::size_t count_copies(const std::vector<Member>& members) {
+  return members.empty() ? 0 : members.size() - (is_slot_reserved(members, kOwnerSlot) ? 1 : 0);
+}
+
+const Member* find_member(const std::vector<Member>& members, const std::string& name) {
+  const auto member = std::ranges::find(members, name, &Member::name);
+  return member == members.end() ? nullptr : &*member;
+}
+
+}  // namespace
 
 std::vector<LogNode> rank_candidates(const std::vector<LogNode>& nodes, const std::string& owner_name) {
   std::vector<LogNode> candidates;
@@ -27,31 +45,53 @@ void MemberSelector::handle_node_change() {
 }
 
 // A node that has not been asked yet counts as serving, so that it gets asked.
-Suitability MemberSelector::get_suitability(const LogNode& node, const Peer& peer, bool is_member) const {
+MemberOption MemberSelector::make_option(const LogNode& node, const Member* member, OwnerRole role) const {
   using enum Suitability;
+  const Peer& peer = context_.peers.get_peer(node.name);
   const NodeHealth health = context_.peers.is_responsive(peer) ? peer.get_health() : NodeHealth{};
-  if (context_.peers.is_silent(peer) || health.is_disk_failed) return is_member ? kUnusableMember : kUnusable;
+  const Member next{node.name, node.public_address, peer.get_incarnation()};
+  if (context_.peers.is_silent(peer) || health.is_disk_failed) {
+    // It could not confirm a proposal that gives it a vote. Only the owner is sure to have heard its
+    // original.
+    if (member == nullptr || !member->is_voter) return {next, kUnusable};
+    return {role == OwnerRole::kAbsent ? *member : next, kUnusableMember};
+  }
   // A stopping node waits only for the groups that it is in already.
-  if (health.state == LogNodeState::kStopping) return is_member ? kStoppingMember : kUnusable;
-  if (node.is_draining || health.state == LogNodeState::kDraining || slow_members_.is_slow(node.name))
-    return is_member ? kDrainingMember : kDraining;
-  return kServing;
+  if (health.state == LogNodeState::kStopping) return {next, member != nullptr ? kStoppingMember : kUnusable};
+  if (node.is_draining || health.state == LogNodeState::kDraining ||
+      (role != OwnerRole::kAbsent && slow_members_.is_slow(node.name))) {
+    return {next, member != nullptr ? kDrainingMember : kDraining};
+  }
+  return {next, kServing};
 }
 
-std::vector<MemberOption> MemberSelector::list_options(const std::vector<Member>& current_members) const {
-  std::vector<MemberOption> options{{{local_node_.name, local_node_.public_address, context_.incarnation}}};
-  const auto add_option = [&](const LogNode& node) {
-    const Peer& peer = context_.peers.get_peer(node.name);
-    const bool is_member = std::ranges::count(current_members, node.name, &Member::name) > 0;
-    options.push_back(
-        {{node.name, node.public_address, peer.get_incarnation()}, get_suitability(node, peer, is_member)});
+// An owner returns to its candidates, which keeps the load balanced. Otherwise the members precede, because
+// clients know them, and the others are those that this node monitors anyway.
+std::vector<MemberOption> MemberSelector::list_options(const std::vector<Member>& current_members,
+                                                       OwnerRole role) const {
+  std::vector<MemberOption> options;
+  const auto add_option = [&](const std::string& name) {
+    const LogNode* node = context_.nodes.find_node(name);
+    const auto has_name = [&](const MemberOption& option) { return option.member.name == name; };
+    if (node == nullptr || std::ranges::any_of(options, has_name)) return;
+    const Member* member = find_member(current_members, name);
+    const bool is_reserved = member == current_members.data() && member != nullptr && !member->is_voter;
+    options.push_back(make_option(*node, is_reserved ? nullptr : member, role));
   };
-  for (const LogNode& node : candidates_) add_option(node);
-  for (const Member& member : current_members) {
-    if (member.name == local_node_.name || std::ranges::count(candidates_, member.name, &LogNode::name) > 0)
-      continue;
-    if (const LogNode* node = context_.nodes.find_node(member.name)) add_option(*node);
+  if (role != OwnerRole::kAbsent) {
+    options.push_back({{local_node_.name, local_node_.public_address, context_.incarnation}});
+    for (const LogNode& node : candidates_) add_option(node.name);
   }
+  for (const Member& member : current_members) add_option(member.name);
+  if (role != OwnerRole::kAbsent) return options;
+  for (const Member& member : own_members_) add_option(member.name);
+  std::erase_if(options, [&](const MemberOption& option) {
+    const Peer& peer = context_.peers.get_peer(option.member.name);
+    const Member* member = find_member(current_members, option.member.name);
+    return option.suitability == Suitability::kUnusable ||
+           (!context_.peers.is_usable(peer) && (member == nullptr || !member->is_voter));
+  });
+  std::ranges::stable_sort(options, {}, &MemberOption::suitability);
   return options;
 }
 
@@ -71,78 +111,120 @@ void MemberSelector::monitor_options(const std::vector<MemberOption>& options,
   }
 }
 
-// A process that has stopped never forms a quorum of originals again. As a voter, it would only block the
-// group after a restart of another one. An odd number of voters keeps its quorum size without it.
-void MemberSelector::exclude_stopped_voter(const std::vector<Member>& current_members,
-                                           std::vector<Member>& members) const {
-  const std::size_t voter_count = count_voters(members);
-  if (voter_count == 1 || voter_count % 2 == 0) return;
-  for (Member& member : std::span(members).subspan(1)) {
-    const Peer& stopped_peer = context_.peers.get_peer(member.name);
-    if (!member.is_voter || !stopped_peer.is_stopping() || !context_.nodes.is_removable(member.name))
-      continue;
-    const auto current_member = std::ranges::find(current_members, member.name, &Member::name);
-    const bool is_excluded = current_member != current_members.end() && !current_member->is_voter;
-    // While another voter stops too or has just crashed, the logs still need this one.
-    const auto is_running = [&](const Member& other) {
-      if (&other == &member || !other.is_voter) return true;
-      Peer& peer = context_.peers.get_peer(other.name);
-      if (!context_.peers.is_usable(peer) || peer.is_stopping()) return false;
-      if (&peer == &context_.peers.get_local_peer() ||
-          peer.get_receive_time() > stopped_peer.get_receive_time())
-        return true;
-      context_.peers.probe_peer(peer);
-      context_.schedule.request_tick_at(context_.schedule.get_time() + PeerTable::kProbeInterval);
-      return false;
-    };
-    if (!is_excluded && !std::ranges::all_of(members, is_running)) continue;
-    member.is_voter = false;
-    return;
+std::vector<Member> MemberSelector::plan_members(const std::vector<Member>& current_members, OwnerRole role,
+                                                 const std::vector<MemberOption>& options) const {
+  if (options.empty()) return {};
+  std::vector<Member> members = plan_group(context_.domains, options);
+  if (role == OwnerRole::kNonVoter) {
+    const std::size_t min_voter_count =
+        context_.nodes.is_removable(local_node_.name) ? 0 : count_voters(members);
+    return plan_group_without_owner(context_.domains, options, min_voter_count).value_or(members);
   }
+  if (role == OwnerRole::kVoter) return members;
+  const auto owner = std::ranges::find(members, current_members[kOwnerSlot].name, &Member::name);
+  if (owner != members.end()) {
+    std::rotate(members.begin(), owner, owner + 1);
+  } else {
+    members.insert(members.begin(), current_members[kOwnerSlot])->is_voter = false;
+  }
+  return members;
+}
+
+// Nodes that have not answered yet count as usable.
+bool MemberSelector::is_valid_group(const std::vector<Member>& members, OwnerRole role) const {
+  Supporters usable_members{};
+  std::vector<Member> assumed_members = members;
+  for (std::size_t slot = 0; slot < members.size(); ++slot) {
+    const Peer& peer = context_.peers.get_peer(members[slot].name);
+    if (!context_.peers.is_responsive(peer) && !context_.peers.is_silent(peer)) {
+      usable_members[slot] = assumed_members[slot].original = context_.incarnation;
+    } else if (context_.peers.is_usable(peer) && (role != OwnerRole::kAbsent || !peer.is_stopping())) {
+      usable_members[slot] = peer.get_incarnation();
+    }
+  }
+  return !members.empty() && is_quorum(assumed_members, usable_members) &&
+         !can_domain_commit_alone(context_.domains, members);
+}
+
+// A change without the owner must lower it, so that nodes with different preferences do not undo each other's
+// changes.
+auto MemberSelector::compute_group_cost(const std::vector<Member>& members) const {
+  std::size_t missing_count = 0;
+  std::size_t removable_count = 0;
+  std::size_t leaving_count = 0;
+  std::vector<std::string> names;
+  for (std::size_t slot = 0; slot < members.size(); ++slot) {
+    if (is_slot_reserved(members, slot)) continue;
+    const Member& member = members[slot];
+    const LogNode* node = context_.nodes.find_node(member.name);
+    const MemberOption option = node != nullptr ? make_option(*node, &member, OwnerRole::kAbsent)
+                                                : MemberOption{member, Suitability::kUnusable};
+    if (member.is_voter && context_.nodes.is_removable(member.name)) ++removable_count;
+    if (option.suitability >= Suitability::kUnusableMember || option.member.original != member.original) {
+      ++missing_count;
+      continue;
+    }
+    if (option.suitability != Suitability::kServing) ++leaving_count;
+    names.push_back(member.name);
+  }
+  // A group that is too small to release its leaving members takes the available nodes in addition.
+  const std::size_t serving_count = leaving_count > 0 ? names.size() - leaving_count : kMaxMemberCount;
+  return std::tuple(removable_count, missing_count, leaving_count,
+                    kMaxMemberCount - context_.domains.count_domains(names), kMaxMemberCount - serving_count);
 }
 
 std::optional<std::vector<Member>> MemberSelector::select_members(const std::vector<Member>& current_members,
-                                                                  bool should_owner_vote) {
-  std::vector<MemberOption> options = list_options(current_members);
-  const auto plan_members = [&] {
-    const std::vector<Member> members = plan_group(context_.domains, options);
-    return should_owner_vote ? members
-                             : plan_group_without_owner(context_.domains, options).value_or(members);
+                                                                  OwnerRole role) {
+  const bool is_own = role != OwnerRole::kAbsent;
+  const std::vector<MemberOption> all_options = list_options(current_members, role);
+  const auto exclude_removable_nodes = [&](bool keeps_voters) {
+    std::vector<MemberOption> options = all_options;
+    std::erase_if(options, [&](const MemberOption& option) {
+      const std::string& name = option.member.name;
+      const Member* member = find_member(current_members, name);
+      const bool may_vote = current_members.empty() || (member != nullptr && member->is_voter);
+      return !(is_own && name == local_node_.name) && context_.nodes.is_removable(name) &&
+             !(keeps_voters && may_vote);
+    });
+    return options;
   };
-  const auto undoes_drain = [&](const std::vector<Member>& members) {
-    return adds_dependence_on_removable_nodes(context_.nodes, context_.domains, current_members, members);
-  };
-  // The whole cluster may be stopping. After its start, each log needs all of its voters, so no removable
-  // node becomes one.
-  const bool has_stopped_member = std::ranges::any_of(current_members, [&](const Member& member) {
-    return context_.peers.get_peer(member.name).is_stopping() && !context_.nodes.is_removable(member.name);
-  });
-  std::vector<Member> members = plan_members();
-  if (has_stopped_member || undoes_drain(members)) {
-    for (MemberOption& option : std::span(options).subspan(1)) {
-      const auto member = std::ranges::find(current_members, option.member.name, &Member::name);
-      const bool is_voter = member != current_members.end() && member->is_voter;
-      if (!is_voter && context_.nodes.is_removable(option.member.name))
-        option.suitability = Suitability::kUnusable;
-    }
-    members = plan_members();
+  // A removable node never gains a vote, and loses it as soon as the others form a group that is as large as
+  // the present one, or as their number allows.
+  std::vector<MemberOption> options = exclude_removable_nodes(/*keeps_voters=*/false);
+  std::vector<Member> members = plan_members(current_members, role, options);
+  const std::size_t min_copy_count =
+      std::min({context_.domains.get_replica_count(), count_copies(current_members),
+                std::max<std::size_t>(context_.nodes.get_permanent_node_count(), 2)});
+  const bool is_complete =
+      is_valid_group(members, role) && count_copies(members) >= min_copy_count &&
+      (count_voters(members) > 1 || context_.config.nodes.size() == 1 || context_.config.replica_count == 1);
+  if (is_own) monitor_options(options, is_complete ? members : std::vector{options.back().member});
+  if (!is_complete && options.size() < all_options.size()) {
+    options = exclude_removable_nodes(/*keeps_voters=*/true);
+    members = plan_members(current_members, role, options);
+    if (is_own) monitor_options(options, {options.back().member});
   }
-  // Nor does a removable owner regain its vote in place of the stopped member.
-  if (has_stopped_member && members[kOwnerSlot].is_voter && !current_members[kOwnerSlot].is_voter &&
-      local_node_.is_draining && !local_node_.keeps_logs) {
-    members = current_members;
-  }
-  exclude_stopped_voter(current_members, members);
-  const bool is_valid = !can_domain_commit_alone(context_.domains, members) && !undoes_drain(members);
-  monitor_options(options, is_valid ? members : std::vector{options.back().member});
 
-  Supporters usable_members{};
-  for (std::size_t slot = 0; slot < members.size(); ++slot) {
-    const Peer& peer = context_.peers.get_peer(members[slot].name);
-    if (!context_.peers.is_responsive(peer) && !context_.peers.is_silent(peer)) return std::nullopt;
-    if (context_.peers.is_usable(peer)) usable_members[slot] = peer.get_incarnation();
+  const auto is_undecided = [&](const Member& member) {
+    const Peer& peer = context_.peers.get_peer(member.name);
+    return (is_own || member.is_voter) && !context_.peers.is_responsive(peer) &&
+           !context_.peers.is_silent(peer);
+  };
+  const bool regains_vote = is_own && !current_members.empty() && members[kOwnerSlot].is_voter &&
+                            !current_members[kOwnerSlot].is_voter &&
+                            context_.nodes.is_removable(local_node_.name);
+  if (regains_vote) members = renew_originals(current_members);
+  const bool is_selected = is_valid_group(members, role) && std::ranges::none_of(members, is_undecided) &&
+                           (is_own || compute_group_cost(members) < compute_group_cost(current_members));
+  if (is_own) own_members_ = is_selected ? members : std::vector<Member>{};
+  return is_selected ? std::optional{members} : std::nullopt;
+}
+
+std::vector<Member> MemberSelector::renew_originals(std::vector<Member> members) const {
+  for (Member& member : members) {
+    const Peer& peer = context_.peers.get_peer(member.name);
+    if (context_.peers.is_usable(peer)) member.original = peer.get_incarnation();
   }
-  if (!is_valid || !is_quorum(members, usable_members)) return std::nullopt;
   return members;
 }
 

@@ -9,7 +9,7 @@ NodeIndex::NodeIndex(std::span<const LogNode> nodes, const std::string& local_na
   for (const LogNode& node : nodes) {
     if (nodes_.empty() || node.name < first_name_) first_name_ = node.name;
     nodes_.emplace(node.name, &node);
-    if (node.is_draining && node.keeps_logs) returning_names_.push_back(node.name);
+    if (!node.is_draining || node.keeps_logs) ++permanent_node_count_;
     if (node.is_draining || node.name == local_name) continue;
     if (serving_peer_count_++ == 0) first_domain = &node.failure_domain;
     if (serving_peer_count_ == 1 ||

@@ -24,8 +24,8 @@ class NodeIndex {
   std::size_t get_serving_peer_count() const { return serving_peer_count_; }
   // The names of at most two serving peers. They are two if the serving peers span several failure domains.
   const std::vector<std::string>& get_domain_representatives() const { return domain_representatives_; }
-  // The nodes that were drained with their logs, and thus will return.
-  const std::vector<std::string>& get_returning_names() const { return returning_names_; }
+  // Of the nodes that are not removable.
+  std::size_t get_permanent_node_count() const { return permanent_node_count_; }
   // The name that sorts first.
   const std::string& get_first_name() const { return first_name_; }
 
@@ -35,7 +35,7 @@ class NodeIndex {
   std::string first_name_;
   std::size_t serving_peer_count_ = 0;
   std::vector<std::string> domain_representatives_;
-  std::vector<std::string> returning_names_;
+  std::size_t permanent_node_count_ = 0;
 };
 
 }  // namespace hst::replication

@@ -3,8 +3,10 @@
 #include <ranges>
 #include <set>
 
+#include "consensus/encoding.h"
+#include "consensus/replica.h"
 #include "crypto/key_schedule.h"
-#include "log_group/tombstones.h"
+#include "log_group/tombstone.h"
 #include "storage/items.h"
 #include "storage/log_scanner.h"
 
@@ -16,8 +18,7 @@ std::optional<Secret> decode_log_secret(ByteView state) {
   const auto decoded = replication::decode_tagged<std::variant<ReplicaState, Tombstone>>(state);
   if (!decoded) return std::nullopt;
   const auto* tombstone = std::get_if<Tombstone>(&*decoded);
-  return (tombstone ? tombstone->redirect.generation : std::get<ReplicaState>(*decoded).generation)
-      .log_secret;
+  return (tombstone ? tombstone->generation : std::get<ReplicaState>(*decoded).generation).log_secret;
 }
 
 // Each segment starts with a checkpoint of all open generations and tombstones.

@@ -11,7 +11,6 @@
 #include "hst/events.h"
 #include "log_group/departure.h"
 #include "log_group/drain_witness.h"
-#include "log_group/log_locator.h"
 #include "log_group/member_lag_monitor.h"
 #include "log_group/repair_adapter.h"
 #include "log_group/sync_monitor.h"
@@ -38,6 +37,7 @@ ReplicatedLogConfig validate_config(ReplicatedLogConfig config) {
   require(std::min({config.member_timeout, config.seal_timeout, config.answer_retention}) > Duration{},
           "member_timeout, seal_timeout and answer_retention must be positive");
   require(config.entry_cache_size > 0, "entry_cache_size must be positive");
+  require(config.log_records != nullptr, "log_records is null");
   return config;
 }
 
@@ -82,11 +82,12 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   bool is_attached() const { return repairer.has_value(); }
 
   bool is_drained() const {
-    return has_left_groups(context, registry) && accounts.count_dependent_rows() == 0 &&
-           owner.is_vote_settled() &&
-           (repair_adapter.get_membership(config.node_name) == storage::Membership::kServing ||
-            (!is_disk_needed(context, registry, lag_monitor) && context.release_queue.is_empty() &&
-             !group_storage.has_pending_release() && repairer->are_copies_replaced()));
+    if (accounts.count_dependent_rows() > 0) return false;
+    if (!context.nodes.is_removable(config.node_name))
+      return has_left_groups(context, registry) && owner.is_vote_settled();
+    return config.log_records->is_drain_mark_verified() && registry.count_duties() == 0 &&
+           context.release_queue.is_empty() && !group_storage.has_pending_release() &&
+           repairer->are_copies_replaced();
   }
 
   void set_nodes(std::vector<LogNode> nodes) {
@@ -117,6 +118,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   void run_updates() {
     if (!is_attached()) return;
     group_storage.get_chunks().poll_results();
+    registry.apply_record_changes();
     while (sync_queue.poll_progress() || schedule.is_update_due() || peers.can_flush_links()) {
       const bool is_tick = schedule.begin_update();
       peers.flush_links();
@@ -126,7 +128,6 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
         drain_witness.observe_peers(peers);
         serve_rewrite_requests();
         check_copies();
-        locator.run_tick();
       }
       if (is_tick) sessions.run_tick();
       if (is_tick) takeovers.run_tick();
@@ -155,11 +156,10 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   PeerTable peers;
   DiskWitness disk_witness{group_storage, sync_queue, peers};
   ConsensusContext consensus;
-  GroupContext context{config, group_storage, sync_queue, consensus};
+  GroupContext context{config, group_storage, sync_queue, consensus, selector};
   DrainReporter drain_reporter;
   DrainWitness drain_witness;
   LogRegistry registry{context};
-  LogLocator locator{context, registry};
   HistoryScanner history{group_storage.get_source(), schedule,
                          /*has_other_members=*/config.replica_count > 1};
   SlowMemberDetector slow_members{config.member_timeout};
@@ -168,7 +168,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   ResumeCoordinator resumes{context, registry, owner};
   AccountService accounts{{config, context.incarnation, schedule, peers, context.nodes, selector.get_ring(),
                            registry, owner, consensus.report_event}};
-  TakeoverCoordinator takeovers{context, registry, locator, resumes};
+  TakeoverCoordinator takeovers{context, registry, resumes};
   SessionCloser sessions{context, registry, owner};
   MemberLagMonitor lag_monitor{config.member_timeout};
   RepairAdapter repair_adapter{context, selector};
@@ -231,17 +231,20 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   }
 
   void handle_peer_message(Peer& sender, const Message& message) override {
+    registry.apply_record_changes();
     if (const GroupHeader* header = find_group_header(message)) {
       return registry.handle_group_message(sender, *header, message);
     }
     std::visit(
         Overloaded{
             [&](const StatePart& part) { registry.handle_state_part(sender, part); },
-            [&](const Redirect& redirect) { registry.handle_redirect(sender, redirect); },
+            [&](const Redirect& redirect) { registry.handle_redirect(redirect); },
             [&](const SealQuery& query) { registry.handle_seal_query(sender, query); },
             [&](const SealReply& reply) { registry.handle_seal_reply(sender, reply); },
-            [&](const LocationQuery&) { locator.handle_query(sender); },
-            [&](const LocationReply& reply) { locator.handle_reply(reply); },
+            [&](const ProposalQuery& query) { registry.handle_proposal_query(sender, query); },
+            [&](const ProposalConfirmation& confirmation) {
+              registry.handle_proposal_confirmation(sender, confirmation);
+            },
             [&](const SuccessorQuery& query) { resumes.handle_query(sender, query); },
             [&](const SuccessorReply& reply) {
               resumes.handle_reply(reply);
@@ -264,7 +267,6 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   void handle_reconnection(Peer& peer) override {
     drain_reporter.handle_reconnection(peers, peer);
     registry.handle_reconnection(peer);
-    locator.handle_reconnection(peer);
     notify_repairer(shares_logs(peer.get_name()));
   }
 
@@ -344,7 +346,8 @@ void ReplicatedLog::set_node_state(LogNodeState state) {
 bool ReplicatedLog::is_drained() const { return implementation_->is_drained(); }
 
 bool ReplicatedLog::is_removal_unsafe() const {
-  return replication::is_removal_unsafe(implementation_->context, implementation_->registry);
+  const Implementation& self = *implementation_;
+  return self.context.nodes.is_removable(self.config.node_name) && self.registry.count_duties() > 0;
 }
 
 std::uint64_t ReplicatedLog::count_missing_copies() const {
@@ -453,6 +456,21 @@ ReplicationStatus ReplicatedLog::get_status() const {
   return status;
 }
 
+bool ReplicatedLog::update_copy_list(std::vector<LogCopy>& copies) const {
+  const std::map<Incarnation, HeldLog>& logs = implementation_->registry.get_logs();
+  const auto is_current = [](const LogCopy& copy, const auto& entry) {
+    return copy.log == entry.first && copy.generation == entry.second.get_generation().number &&
+           copy.is_established == entry.second.get_replica().is_established();
+  };
+  if (std::ranges::equal(copies, logs, is_current)) return false;
+  copies.clear();
+  for (const auto& [id, log] : logs) {
+    copies.push_back({id, log.get_generation().number, log.get_replica().is_established(),
+                      list_voter_names(log.get_generation().members)});
+  }
+  return true;
+}
+
 LogStatistics ReplicatedLog::get_statistics() const {
   return implementation_->group_storage.get_statistics();
 }
@@ -528,8 +546,8 @@ void ReplicatedLog::advance_time(TimePoint now) {
 
 TimePoint ReplicatedLog::get_next_deadline() const {
   const Implementation& self = *implementation_;
-  const bool has_output =
-      !self.context.notices.empty() || self.peers.can_flush_links() || self.owner.has_own_records();
+  const bool has_output = !self.context.notices.empty() || self.peers.can_flush_links() ||
+                          self.owner.has_own_records() || self.context.records.has_changed_logs();
   return has_output ? self.schedule.get_driver_time() : self.schedule.get_driver_deadline();
 }
 
@@ -552,16 +570,14 @@ std::optional<OwnershipNotice> ReplicatedLog::poll_notice() {
 const LogGroup* ReplicatedLog::find_group(Incarnation incarnation) const {
   const Implementation& self = *implementation_;
   if (incarnation == self.context.incarnation && !self.owner.is_established()) return &self.initial_group;
-  return self.locator.find_group(incarnation);
+  return self.registry.find_group(incarnation);
 }
 
 const Secret* ReplicatedLog::find_log_secret(Incarnation incarnation) const {
-  return implementation_->locator.find_log_secret(incarnation);
+  return implementation_->registry.find_log_secret(incarnation);
 }
 
-void ReplicatedLog::locate_log(Incarnation log, std::uint64_t group_version) {
-  implementation_->locator.locate_log(log, group_version);
-}
+void ReplicatedLog::locate_log(Incarnation log, std::uint64_t) { implementation_->registry.locate_log(log); }
 
 DeliveryAnswer ReplicatedLog::answer_query(const OwnershipId& ownership, ObservedPositions positions,
                                            QueryKind query, Duration failover_timeout) {

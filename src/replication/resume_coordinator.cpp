@@ -84,6 +84,7 @@ std::optional<bool> ResumeCoordinator::fence_successor(const OwnershipId& predec
     attempt.is_retry_due = true;
   }
   if (attempt.is_replaceable || !attempt.is_retry_due) return attempt.is_replaceable;
+  registry_.locate_members(*attempt.earlier_successor);
   const SuccessorQuery query{predecessor.incarnation, to_key(predecessor), *attempt.earlier_successor};
   for (const std::string& name : query.successor.member_names) {
     context_.peers.send_message(context_.peers.get_peer(name), query);

@@ -103,7 +103,7 @@ void SessionCloser::run_tick() {
 
 // False if no returning node and no forced recovery would help.
 bool SessionCloser::can_finish_task(const HeldLog& log, const Task& task) const {
-  if (log.get_consensus().may_lack_entries() || log.has_expired_elsewhere()) return false;
+  if (log.get_consensus().may_lack_entries()) return false;
   return !task.successor || task.is_successor_void ||
          std::ranges::any_of(task.successor->member_names, [&](const std::string& name) {
            return std::ranges::count(context_.config.nodes, name, &LogNode::name) > 0;
@@ -195,8 +195,9 @@ void SessionCloser::send_queries(const OwnershipId& ownership, Task& task) {
   const TimePoint now = context_.schedule.get_time();
   if (now < task.query_time || query_count_++ >= kMaxSessionQueryCount) return;
   task.query_time = now + PeerTable::kHeartbeatInterval;
+  const std::vector<std::string> names = registry_.locate_members(*task.successor);
   const SessionQuery query{{ownership.incarnation, to_key(ownership), *task.successor}};
-  for (const std::string& name : task.successor->member_names) {
+  for (const std::string& name : names) {
     Peer& peer = context_.peers.get_peer(name);
     if (name == context_.config.node_name) {
       local_replies_.push_back(make_reply(query.query));

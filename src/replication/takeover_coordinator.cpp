@@ -43,6 +43,7 @@ std::optional<TakeoverResult> TakeoverCoordinator::fence_successor(const Ownersh
   if (known.reply.query.successor.epoch != successor.epoch)
     known = {{{predecessor.incarnation, to_key(predecessor), successor}}};
   if (!known.reply.is_replaceable) {
+    registry_.locate_members(known.reply.query.successor);
     const TakeoverQuery query{known.reply.query};
     for (const std::string& name : query.query.successor.member_names)
       context_.peers.send_message(context_.peers.get_peer(name), query);
@@ -58,8 +59,8 @@ std::optional<TakeoverResult> TakeoverCoordinator::fence_successor(const Ownersh
 TakeoverReply TakeoverCoordinator::make_reply(const SuccessorQuery& query) {
   TakeoverReply reply{resumes_.make_reply(query)};
   const OwnershipId successor{query.predecessor.connection, query.successor.epoch, query.successor.log};
-  const Secret* log_secret = locator_.find_log_secret(successor.incarnation);
-  const LogGroup* group = locator_.find_group(successor.incarnation);
+  const Secret* log_secret = registry_.find_log_secret(successor.incarnation);
+  const LogGroup* group = registry_.find_group(successor.incarnation);
   if (log_secret && group) {
     reply.status_key = derive_status_key(*log_secret, successor);
     reply.group = *group;

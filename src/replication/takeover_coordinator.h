@@ -3,7 +3,6 @@
 
 #include <absl/container/btree_map.h>
 
-#include "log_group/log_locator.h"
 #include "replication/resume_coordinator.h"
 
 namespace hst::replication {
@@ -12,9 +11,8 @@ namespace hst::replication {
 // nothing here has a timer.
 class TakeoverCoordinator {
  public:
-  TakeoverCoordinator(GroupContext& context, LogRegistry& registry, const LogLocator& locator,
-                      ResumeCoordinator& resumes)
-      : context_(context), registry_(registry), locator_(locator), resumes_(resumes) {}
+  TakeoverCoordinator(GroupContext& context, LogRegistry& registry, ResumeCoordinator& resumes)
+      : context_(context), registry_(registry), resumes_(resumes) {}
 
   TakeoverResult request_takeover(const TakeoverRequest& request);
   void handle_query(Peer& sender, const TakeoverQuery& query);
@@ -28,7 +26,6 @@ class TakeoverCoordinator {
 
   GroupContext& context_;
   LogRegistry& registry_;
-  const LogLocator& locator_;
   ResumeCoordinator& resumes_;
   absl::btree_map<OwnershipId, TakeoverReply> replies_;  // The latest for each predecessor.
   TimePoint expiry_time_;                                // Of all replies.

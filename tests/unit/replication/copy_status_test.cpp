@@ -61,6 +61,9 @@ TEST(CopyStatusTest, DrainWaitsWhileOnlyDrainingNodesHaveTheOpenGeneration) {
   const auto is_drained = [&] { return group.cluster.get_log(0).is_drained(); };
   EXPECT_FALSE(group.cluster.run_until(is_drained));
   group.cluster.set_drain_mark(2, false);
+  EXPECT_FALSE(group.cluster.run_until(is_drained)) << "one node would have the only copy";
+  group.cluster.set_drain_mark(1, false);
+  group.workload.end_ownership(group.ownership, EndRecord::Retention::kEndOffset);
   EXPECT_TRUE(group.cluster.run_until(is_drained));
 }
 

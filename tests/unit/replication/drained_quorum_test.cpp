@@ -1,6 +1,4 @@
 // A node that was drained without keeping its logs may be discarded at any time.
-#include <gtest/gtest-spi.h>
-
 #include "group_fixture.h"
 
 namespace hst::replication_test {
@@ -57,29 +55,83 @@ TEST(DrainedQuorumTest, DrainedNodeJoinsNoGroupWhileTheClusterStops) {
 }
 
 // A node's shutdown begins with a drain.
-TEST(ExpectedFailureTest, DrainedOwnerRegainsNoVoteWhileAMemberShutsDown) {
+TEST(DrainedQuorumTest, DrainedOwnerRegainsNoVoteWhileAMemberShutsDown) {
   GroupFixture group({.node_count = 4});
   ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
   group.cluster.get_log(kAbsentIndex).set_node_state(LogNodeState::kDraining);
   group.cluster.run_for(1s);
-  const bool is_replicated = restart_without_drained_node(group, 4);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replicated), "is_replicated");
+  EXPECT_TRUE(restart_without_drained_node(group, 4));
 }
 
-TEST(ExpectedFailureTest, DrainedVoterCanBeRemovedWhileTheClusterIsStopped) {
+TEST(DrainedQuorumTest, DrainedVoterCanBeRemovedWhileTheClusterIsStopped) {
   GroupFixture group;
   ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
-  const bool is_replicated = restart_without_drained_node(group, 3);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(is_replicated), "is_replicated");
+  EXPECT_TRUE(restart_without_drained_node(group, 3));
 }
 
-TEST(DrainedQuorumTest, DrainedNodeReplacesAFailedMemberIfTheOthersAreAMajority) {
+TEST(DrainedQuorumTest, DrainedNodeReplacesNoFailedMember) {
   GroupFixture group({.node_count = 4});
   ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
   group.cluster.kill_node(kAbsentIndex);
   group.cluster.run_for(5s);
-  EXPECT_TRUE(group.is_member(kDrainedIndex));
+  EXPECT_FALSE(group.is_member(kDrainedIndex));
+  EXPECT_FALSE(group.cluster.get_log(kDrainedIndex).is_removal_unsafe());
   EXPECT_TRUE(group.commit_order());
+}
+
+// The drained nodes' disks are gone, so a log that needed one would never commit again.
+TEST(DrainedQuorumTest, DrainedNodesCanBeRemovedWhateverHappensToAnotherNode) {
+  enum class Fault : std::uint8_t { kStop, kCrash, kRemoval };
+  for (const std::size_t node_count : {3, 5}) {
+    for (const Fault fault : {Fault::kStop, Fault::kCrash, Fault::kRemoval}) {
+      SCOPED_TRACE(testing::Message() << "node_count=" << node_count << " fault=" << static_cast<int>(fault));
+      if (fault == Fault::kRemoval && node_count == 3) continue;  // One of the two voters would be lost.
+      GroupFixture group({.node_count = node_count, .replica_count = node_count});
+      std::vector<std::size_t> drained_indexes{kDrainedIndex};
+      if (node_count == 5) drained_indexes.push_back(4);
+      for (const std::size_t index : drained_indexes) ASSERT_TRUE(drain_node(group.cluster, index));
+      EXPECT_TRUE(fault != Fault::kStop || group.stop_node(1, 10s));
+      group.cluster.kill_node(1);
+      for (const std::size_t index : drained_indexes) {
+        group.cluster.run_for(100ms);
+        EXPECT_FALSE(group.cluster.get_log(index).is_removal_unsafe());
+        group.cluster.kill_node(index);
+        group.cluster.remove_from_directory(index);
+      }
+      fault == Fault::kRemoval ? void(group.cluster.remove_from_directory(1)) : group.cluster.restart_node(1);
+      EXPECT_TRUE(group.commit_order(10s));
+      EXPECT_TRUE(group.wait_for_full_replication(1min)) << group.cluster.describe_statuses();
+    }
+  }
+}
+
+TEST(DrainedQuorumTest, NodeKeepsItsVotesAndIsUnsafeToRemoveWhileAnotherIsDown) {
+  GroupFixture group;
+  ASSERT_TRUE(group.stop_node(1, 10s));
+  EXPECT_FALSE(drain_node(group.cluster, kDrainedIndex));
+  const ReplicatedLog& log = group.cluster.get_log(kDrainedIndex);
+  EXPECT_TRUE(log.is_removal_unsafe());
+  EXPECT_TRUE(group.commit_order());
+  group.cluster.restart_node(1);
+  EXPECT_TRUE(group.cluster.run_until([&] { return log.is_drained() && !log.is_removal_unsafe(); }));
+}
+
+TEST(DrainedQuorumTest, DrainEndsOnlyInAVerifiedTerm) {
+  GroupFixture group({.node_count = 8});
+  TestCluster& cluster = group.cluster;
+  std::vector<std::size_t> absent_indexes;
+  for (std::size_t index = 1; absent_indexes.size() < 2; ++index) {
+    if (group.is_member(index) || std::ranges::count(cluster.list_members(index), 0) > 0) continue;
+    absent_indexes.push_back(index);
+  }
+  for (const std::size_t index : absent_indexes) ASSERT_TRUE(group.stop_node(index, 10s));
+  group.workload.end_ownership(group.ownership, EndRecord::Retention::kEndOffset);
+  cluster.get_control_plane().kill_controller();
+  cluster.get_control_plane().start_controller();
+  EXPECT_FALSE(drain_node(cluster, 0));
+  EXPECT_FALSE(cluster.get_log(0).is_removal_unsafe());
+  for (const std::size_t index : absent_indexes) cluster.restart_node(index);
+  EXPECT_TRUE(cluster.run_until([&] { return cluster.get_log(0).is_drained(); }));
 }
 
 TEST(DrainedQuorumTest, DrainedNodesDoNotBecomeAMajority) {
@@ -95,49 +147,6 @@ TEST(DrainedQuorumTest, UndrainedNodeReplacesAStoppingMachine) {
   group.cluster.set_drain_mark(kDrainedIndex, false);
   ASSERT_TRUE(group.stop_node(kAbsentIndex, 10s));
   EXPECT_TRUE(group.commit_order(1s));
-}
-
-TEST(DrainedQuorumTest, IrreplaceableNodeIsUnsafeToRemoveWhileAnotherIsDown) {
-  GroupFixture group;
-  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
-  const ReplicatedLog& log = group.cluster.get_log(kDrainedIndex);
-  EXPECT_FALSE(log.is_removal_unsafe());
-  ASSERT_TRUE(group.stop_node(1, 10s));
-  group.cluster.run_for(5s);
-  EXPECT_FALSE(log.is_drained());
-  EXPECT_TRUE(log.is_removal_unsafe());
-  group.cluster.restart_node(1);
-  EXPECT_TRUE(group.cluster.run_until([&] { return log.is_drained() && !log.is_removal_unsafe(); }));
-}
-
-TEST(DrainedQuorumTest, IrreplaceableNodeIsUnsafeToRemoveRightAfterAnotherHasStopped) {
-  GroupFixture group;
-  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
-  ASSERT_TRUE(group.stop_node(1, 10s));
-  EXPECT_TRUE(group.cluster.get_log(kDrainedIndex).is_removal_unsafe());
-}
-
-TEST(DrainedQuorumTest, IrreplaceableNodeIsUnsafeToRemoveIfItStopsRightAfterAnotherHasCrashed) {
-  GroupFixture group;
-  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
-  group.cluster.kill_node(1);
-  group.cluster.run_for(100ms);
-  ReplicatedLog& log = group.cluster.get_log(kDrainedIndex);
-  log.start_close();
-  ASSERT_TRUE(group.cluster.run_until([&] { return log.is_closed(); }, 60s));
-  EXPECT_TRUE(log.is_removal_unsafe());
-}
-
-TEST(DrainedQuorumTest, OneDrainedNodeDoesNotMakeTheRemovalOfAnotherSafe) {
-  GroupFixture group({.node_count = 5, .replica_count = 5});
-  for (const std::size_t index : {1, 2}) ASSERT_TRUE(drain_node(group.cluster, index));
-  EXPECT_FALSE(group.cluster.get_log(1).is_removal_unsafe());
-  group.cluster.kill_node(kAbsentIndex);
-  for (const std::size_t index : {1, 2}) {
-    group.cluster.run_for(5s);
-    EXPECT_TRUE(group.cluster.get_log(index).is_removal_unsafe()) << "node " << index;
-    group.cluster.kill_node(index);
-  }
 }
 
 TEST(DrainedQuorumTest, DrainedOwnerDoesNotRelyOnAnotherDrainedVoter) {
@@ -171,7 +180,7 @@ TEST(DrainedQuorumTest, RestartBetweenTheStopAndTheRemovalOfADrainedNodeBlocksNo
   }
 }
 
-TEST(ExpectedFailureTest, RestartBeforeTheRemovalOfAStoppedDrainedNodeBlocksNoGroupOfFour) {
+TEST(DrainedQuorumTest, RestartBeforeTheRemovalOfAStoppedDrainedNodeBlocksNoGroupOfFour) {
   GroupFixture group({.node_count = 4, .replica_count = 4});
   ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
   ASSERT_TRUE(group.stop_node(kDrainedIndex, 10s));
@@ -179,48 +188,7 @@ TEST(ExpectedFailureTest, RestartBeforeTheRemovalOfAStoppedDrainedNodeBlocksNoGr
   group.cluster.restart_node(1);
   group.cluster.run_for(1s);
   group.cluster.remove_from_directory(kDrainedIndex);
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(group.commit_order(10s)), "commit_order");
-}
-
-TEST(DrainedQuorumTest, DrainedNodeVotesAgainAfterItsRestart) {
-  GroupFixture group;
-  ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
-  ASSERT_TRUE(group.stop_node(kDrainedIndex, 10s));
-  group.cluster.run_for(5s);
-  group.cluster.restart_node(kDrainedIndex);
-  group.cluster.run_for(5s);
-  group.cluster.kill_node(1);
   EXPECT_TRUE(group.commit_order(10s));
-}
-
-TEST(DrainedQuorumTest, StopsOfDrainedNodesDoNotLowerTheQuorumSize) {
-  GroupFixture group({.node_count = 5, .replica_count = 5});
-  for (const std::size_t index : {1, 2}) ASSERT_TRUE(drain_node(group.cluster, index));
-  for (const std::size_t index : {2, 1}) {
-    ASSERT_TRUE(group.stop_node(index, 10s));
-    group.cluster.run_for(5s);
-  }
-  EXPECT_TRUE(group.commit_order(1s));
-  group.cluster.kill_node(kAbsentIndex);
-  EXPECT_FALSE(group.commit_order(5s));
-}
-
-// The group has dropped the dead node, so no member is absent.
-TEST(DrainedQuorumTest, DrainedNodeIsUnsafeToRemoveAfterTheRemovalOfADeadNode) {
-  for (const std::size_t node_count : {3, 5}) {
-    SCOPED_TRACE(testing::Message() << "node_count=" << node_count);
-    GroupFixture group({.node_count = node_count, .replica_count = node_count});
-    ASSERT_TRUE(drain_node(group.cluster, kDrainedIndex));
-    if (node_count == 5) {
-      ASSERT_TRUE(drain_node(group.cluster, 4));
-    }
-    const ReplicatedLog& log = group.cluster.get_log(kDrainedIndex);
-    EXPECT_FALSE(log.is_removal_unsafe());
-    group.cluster.kill_node(1);
-    group.cluster.remove_from_directory(1);
-    group.cluster.run_for(5s);
-    EXPECT_TRUE(log.is_removal_unsafe());
-  }
 }
 
 TEST(DrainedQuorumTest, DrainedOwnerIsNotNeededForItsLogIfTwoNodesRemain) {

@@ -161,8 +161,7 @@ TEST(FailureDomainTest, DrainedMachineStaysInTheGroupsIfItIsTheOnlyOther) {
   MachineFixture group("aaaabb");
   for (const std::size_t index : {4, 5}) group.cluster.set_drain_mark(index, true);
   for (const std::size_t index : {4, 5})
-    EXPECT_TRUE(group.cluster.run_until([&] { return group.cluster.get_log(index).is_drained(); }));
-  group.cluster.run_for(1s);
+    EXPECT_FALSE(group.cluster.run_until([&] { return group.cluster.get_log(index).is_drained(); }));
   EXPECT_TRUE(group.commit_order());
   group.replace_machine("a");
   group.check_machines("b", 200);

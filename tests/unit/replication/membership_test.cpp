@@ -416,11 +416,9 @@ TEST(MembershipTest, VeryOldDiskCannotReviveAForgottenLog) {
   }
 }
 
-TEST(MembershipTest, OldDiskCannotSealALogAgainAfterItsTombstonesWereLost) {
-  for (const auto& [has_later_order, restores_tombstones] :
-       {std::pair{false, false}, {true, false}, {false, true}, {true, true}}) {
-    SCOPED_TRACE(testing::Message() << "has_later_order=" << has_later_order
-                                    << " restores_tombstones=" << restores_tombstones);
+TEST(MembershipTest, OldDiskCannotSealALogAgainAfterTheOtherDisksWereLost) {
+  for (const bool has_later_order : {false, true}) {
+    SCOPED_TRACE(testing::Message() << "has_later_order=" << has_later_order);
     GroupFixture group({.answer_retention = 10s});
     TestCluster& cluster = group.cluster;
     const sim::MemoryDisk::Snapshot snapshot = cluster.get_disk(0).take_snapshot();
@@ -429,14 +427,11 @@ TEST(MembershipTest, OldDiskCannotSealALogAgainAfterItsTombstonesWereLost) {
       cluster.restart_node(member);
       cluster.run_for(12s);
     }
-    cluster.drops_redirects = !restores_tombstones;
     for (const std::size_t slot : {1, 2}) {
       group.restart_with_empty_disk(group.members[slot]);
       cluster.run_for(12s);
       ASSERT_TRUE(group.wait_for_full_replication());
     }
-    ASSERT_EQ(cluster.get_log(1).find_group(group.ownership.incarnation) != nullptr, restores_tombstones);
-    cluster.drops_redirects = false;
     cluster.event_callback = [](const std::string& text) {
       EXPECT_EQ(text.find("may lack committed records"), std::string::npos) << text;
     };

@@ -1,8 +1,10 @@
 // Changes of a cluster that must finish: of its settings, its release and its members.
 #include <gtest/gtest-spi.h>
 
+#include "consensus/encoding.h"
 #include "group_fixture.h"
-#include "log_group/tombstones.h"
+#include "log_group/tombstone.h"
+#include "storage/group_storage.h"
 
 namespace hst::replication_test {
 namespace {
@@ -37,7 +39,7 @@ void add_evictable_tombstones(sim::MemoryDisk& disk) {
   for (std::uint64_t number = 1; number <= 16; ++number) {
     const replication::Generation generation{
         .log = Incarnation{number}, .number = 1, .members = {{"0"}, {"1"}}};
-    const replication::Tombstone tombstone{number, storage.get_incarnation(), {generation, 1}};
+    const replication::Tombstone tombstone{number, storage.get_incarnation(), generation, 1};
     storage.open_generation({generation.log, 0}, 0, {"0", "1"});
     storage.save_state({generation.log, 0}, replication::encode_tagged(tombstone));
   }

@@ -1,12 +1,10 @@
 // A removed node returns with its disk after the other members of its log have been replaced.
-#include <gtest/gtest-spi.h>
-
 #include "group_fixture.h"
 
 namespace hst::replication_test {
 namespace {
 
-TEST(ExpectedFailureTest, NodeThatRejoinsAReplacedClusterLearnsOfItsSeal) {
+TEST(RejoiningNodeTest, NodeThatRejoinsAReplacedClusterLearnsOfItsSeal) {
   TestCluster cluster({.node_count = 6});
   const auto is_fully_replicated = [&] { return cluster.is_fully_replicated(); };
   std::vector<LogNode> new_nodes;
@@ -33,8 +31,7 @@ TEST(ExpectedFailureTest, NodeThatRejoinsAReplacedClusterLearnsOfItsSeal) {
   cluster.restart_node(0);
   cluster.run_for(40s);
   ASSERT_TRUE(cluster.get_log(0).can_commit());
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(cluster.get_log(0).get_status().orphaned_logs.empty()),
-                          "orphaned_logs");
+  EXPECT_TRUE(cluster.get_log(0).get_status().orphaned_logs.empty());
 }
 
 }  // namespace

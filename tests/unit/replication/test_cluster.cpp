@@ -44,9 +44,6 @@ void Process::send_message(PeerLinkId link, ByteView message) {
 
 // This network has one queue. The simulator's links let other messages overtake these.
 void Process::send_background_message(PeerLinkId link, Bytes message) {
-  if (cluster.drops_redirects &&
-      std::holds_alternative<replication::Redirect>(replication::decode_message(message).value()))
-    return;
   if (cluster.drops_disk_reports &&
       std::holds_alternative<replication::DiskReport>(replication::decode_message(message).value()))
     return;
@@ -124,6 +121,7 @@ void TestCluster::start_process(std::size_t node_index, std::shared_ptr<sim::Mem
   };
   process.node = &control_plane_.start_node(config, *process.disk);
   process.log = std::make_unique<ReplicatedLog>(*process.disk, std::move(config));
+  process.node->check_log(*process.log);
   process.incarnation = process.log->get_incarnation();
   process.log->attach_endpoint(process, Secret{static_cast<std::uint8_t>(node_index)}, now_);
   control_plane_.run_due_work();
@@ -239,10 +237,12 @@ void TestCluster::poll_process(Process& process) {
     process.committed_position = position;
   } catch (const Error& error) {
     EXPECT_TRUE(process.log->needs_restart()) << error.what();
+    process.node->check_log(*process.log);
     process.log.reset();
     if (&get_process(process.node_index) == &process) restart_node(process.node_index);
     return;
   }
+  process.node->check_log(*process.log);
   while (const std::optional<OwnershipNotice> notice = process.log->poll_notice()) {
     if (notice_callback) notice_callback(process, *notice);
   }

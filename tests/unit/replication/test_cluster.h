@@ -116,7 +116,6 @@ class TestCluster {
   std::function<void(Process&, const OwnershipNotice&)> notice_callback;
   std::function<void(Process&)> commit_callback;
   std::function<void(const std::string& text)> event_callback;
-  bool drops_redirects = false;  // No tombstone is restored then.
   bool drops_disk_reports = false;
 
  private:

@@ -23,30 +23,6 @@ TEST(WitnessTest, DrainCountsOnlyOnceItHasCopiedTheLogs) {
   EXPECT_THAT(witness.list_draining_peers(), testing::ElementsAre("0"));
 }
 
-TEST(WitnessTest, DrainOfANewDiskCountsOnlyIfItsPredecessorHasFinishedIt) {
-  for (const bool is_erased_first : {false, true}) {
-    TestCluster cluster({.node_count = 5});
-    cluster.run_for(5s);
-    const std::vector<std::size_t> members = cluster.list_members(0);
-    const auto replace_disk = [&] {
-      cluster.kill_node(0);
-      cluster.get_disk(0).erase_files();
-      cluster.restart_node(0);
-    };
-    cluster.kill_node(members.at(2));
-    if (is_erased_first) replace_disk();
-    cluster.set_drain_mark(0, true);
-    cluster.get_log(0).set_node_state(LogNodeState::kDraining);
-    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_log(0).is_drained(); }, 2min));
-    cluster.run_for(1s);
-    if (!is_erased_first) replace_disk();
-    cluster.get_log(0).set_node_state(LogNodeState::kDraining);
-    cluster.run_for(10s);
-    EXPECT_EQ(cluster.get_log(members.at(1)).get_source().list_draining_peers().size(),
-              is_erased_first ? 0 : 1);
-  }
-}
-
 TEST(WitnessTest, LogStartsWithADrainedNodeIfNoOtherRuns) {
   for (const std::size_t node_count : {3U, 4U}) {
     for (const bool has_mark : {true, false}) {

@@ -78,6 +78,7 @@ void ServerFixture::start_node(TestNode& node) {
     control_plane_.set_nodes(log_config.nodes);
     node.embedded_node = &control_plane_.start_node(log_config, *node.disk);
     node.log = std::make_unique<ReplicatedLog>(*node.disk, std::move(log_config));
+    node.embedded_node->check_log(*node.log);
     config.replicated_log = node.log.get();
   }
   node.server = std::make_unique<Server>(std::move(config), *node.application);
@@ -210,6 +211,7 @@ void ServerFixture::run_step(TimePoint limit) {
       while (const std::optional<Event> event = endpoint.poll_event()) node.server->handle_event(*event);
       node.server->run_due_work();
     });
+    if (node.log) node.embedded_node->check_log(*node.log);
     if (!node.only_reachable_address) continue;
     std::erase_if(sent_datagrams_, [&](const Datagram& datagram) {
       return datagram.source == node.member.peer_address &&

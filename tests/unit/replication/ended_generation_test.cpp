@@ -44,7 +44,7 @@ struct OldMachineFixture : GroupFixture {
 };
 
 // The parameters are the nodes' failure domains and replica_count.
-class TombstoneTest : public testing::TestWithParam<std::pair<std::string, std::size_t>> {
+class EndedGenerationTest : public testing::TestWithParam<std::pair<std::string, std::size_t>> {
  protected:
   OldMachineFixture group{{.node_count = GetParam().first.size(),
                            .replica_count = GetParam().second,
@@ -52,19 +52,19 @@ class TombstoneTest : public testing::TestWithParam<std::pair<std::string, std::
                            .failure_domains = GetParam().first}};
 };
 
-TEST_P(TombstoneTest, SurvivesTheReplacementOfEveryOtherDisk) {
+TEST_P(EndedGenerationTest, SurvivesTheReplacementOfEveryOtherDisk) {
   group.restart_all_nodes();
   group.replace_other_disks();
   group.expect_no_revival();
 }
 
-TEST_P(TombstoneTest, SurvivesManyRestarts) {
+TEST_P(EndedGenerationTest, SurvivesManyRestarts) {
   for (int count = 0; count < 20; ++count) group.restart_all_nodes();
   group.expect_no_revival();
 }
 
-INSTANTIATE_TEST_SUITE_P(VoterCounts, TombstoneTest,
-                         testing::ValuesIn(std::vector<TombstoneTest::ParamType>{
+INSTANTIATE_TEST_SUITE_P(VoterCounts, EndedGenerationTest,
+                         testing::ValuesIn(std::vector<EndedGenerationTest::ParamType>{
                              {"ab", 3}, {"abc", 3}, {"aabb", 3}, {"aaaabbbb", 3}, {"abcde", 5}}),
                          [](const auto& test_info) { return test_info.param.first; });
 
