@@ -26,12 +26,16 @@ void TaskList::dispatch_events() {
 }
 
 void TaskList::send_datagrams() {
-  for (Task* task : tasks_) {
+  const std::size_t task_count = tasks_.size();
+  for (std::size_t index = 0; index < task_count; ++index) {
+    Task* task = tasks_[index];
     if (!task) continue;
     task->send_datagrams();
     remove_task(*task);
   }
-  tasks_.clear();
+  // One endpoint can wake another meanwhile, as a log does that submits a request to the controller.
+  std::erase(tasks_, nullptr);
+  for (std::size_t index = 0; index < tasks_.size(); ++index) tasks_[index]->list_index_ = index;
 }
 
 }  // namespace hst::io

@@ -30,7 +30,7 @@ class TaskList {
   bool is_empty() const { return tasks_.empty(); }
 
   void dispatch_events();
-  // Empties the list.
+  // Empties the list, except for the tasks that are added meanwhile.
   void send_datagrams();
 
  private:
