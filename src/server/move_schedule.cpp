@@ -61,7 +61,7 @@ std::vector<MoveStep> make_move_schedule(const Context& context, const std::vect
   auto groups = group_by_account(hosts, context.get_time());
   std::ranges::shuffle(groups, context.random_generator);
   // The other moves then start at a node that has lost most of its load (journal/handoff-delay-causes.md).
-  std::ranges::stable_sort(groups, std::greater{}, &HandleGroup::load);
+  std::ranges::sort(groups, std::greater{}, &HandleGroup::load);
   double total_load = 0;
   for (const HandleGroup& group : groups) total_load += group.load;
   const Duration max_postponement =
