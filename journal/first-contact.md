@@ -16,6 +16,8 @@ CPU time with warm caches. OpenSSL and its allocations were about a quarter of t
 
 The figures are the fastest of 500 handshakes in memory, with OpenSSL 3.0. That version searches all its decoders for each public key; 3.2 caches the search, and gets the default context.
 
+[pre-shared-keys](pre-shared-keys.md) has the later choice.
+
 ## Fewer pairs
 
 A placement that gives each gateway a few fixed substitutes would need few links, but we estimated that it loads the busiest gateway 1.5 times as much as the mean, for good. On separate machines
