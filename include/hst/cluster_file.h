@@ -26,6 +26,7 @@ struct ClusterEdge {
   std::string listen_address;
   std::string plain_listen_address;
   std::string metrics_address;
+  std::string udp_address;  // From which it reaches the nodes. By default, a free port on every interface.
   // Both are empty for the certificate that "hst init" issues.
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;

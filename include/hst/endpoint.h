@@ -64,6 +64,7 @@ struct TakeoverTicket {
   ConnectionId connection;
   SocketAddress owner_address;
   Epoch epoch;
+  Epoch last_epoch;                 // That one, or that of a takeover which has followed it.
   std::uint64_t group_version = 0;  // A ticket with the same epoch and version is equivalent.
   Bytes bytes;
 };

@@ -29,7 +29,7 @@ inline constexpr LogonParameters kDefaultLogonParameters{0, 0, 0, 0, 0, 0, 0, 0,
 struct EdgeLogon {
   enum class Kind : std::uint8_t {
     kToken,
-    kVerification,  // The admission node authenticates the token and answers, but starts no session.
+    kVerification,  // The admission node only authenticates the token, answers, and reads another request.
     kAccount,       // The edge has authenticated the terminal, and the token is its account.
   };
   Kind kind = Kind::kToken;

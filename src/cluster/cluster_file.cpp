@@ -128,7 +128,8 @@ constexpr std::pair<const char*, std::string ClusterEdge::*> kEdgeAddressKeys[] 
     {"address", &ClusterEdge::address},
     {"listen_address", &ClusterEdge::listen_address},
     {"plain_listen_address", &ClusterEdge::plain_listen_address},
-    {"metrics_address", &ClusterEdge::metrics_address}};
+    {"metrics_address", &ClusterEdge::metrics_address},
+    {"udp_address", &ClusterEdge::udp_address}};
 
 void read_edge(const TomlValue& table, ClusterConfig& cluster) {
   const Path base_directory = cluster.path.parent_path();

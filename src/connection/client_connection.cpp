@@ -37,10 +37,11 @@ ClientConnection::ClientConnection(EndpointContext& context, ConnectionHandle ha
       checkpoint_offset_(state.point.saved_offset) {
   if (!handshake_) {
     const LogMember member = failover_->select_member();
+    std::optional<PreSharedKey> key = state.predecessor.find_resume_key(member.name);
+    if (!key) key = context.shared_resume_keys.find_key(member.name, context.now);
     handshake_ = std::make_unique<ClientHandshake>(context, get_route(), member.public_address, member.name,
                                                    group_.profile, failover_->make_parameters(),
-                                                   failover_->get_handshake_timeout(),
-                                                   state.predecessor.find_resume_key(member.name));
+                                                   failover_->get_handshake_timeout(), std::move(key));
   }
   id_ = state.point.connection;
   skip_stream_to(state.point.saved_offset, state.point.consumed_offset, state.point.consumed_offset);
@@ -189,7 +190,7 @@ void ClientConnection::handle_owner_packet(const Packet& packet) {
     for (const Frame& frame : packet.frames) {
       if (const auto* group = std::get_if<LogGroupFrame>(&frame)) handle_log_group(*group);
       if (const auto* keys = std::get_if<ResumeKeysFrame>(&frame); keys != nullptr && owner_)
-        owner_->set_resume_keys(*keys);
+        handle_resume_keys(*keys);
     }
     if (const auto* close = packet.find_frame<CloseFrame>())
       handle_owner_close(*close, get_close_reason(packet));
@@ -251,6 +252,13 @@ void ClientConnection::handle_store_position(const StorePositionFrame& frame, co
   const bool is_checkpoint = header.acknowledgement && header.acknowledgement->saved_offset >= sent_offset;
   owner_->record_store_position(frame.position, is_checkpoint);
   if (is_checkpoint) checkpoint_offset_ = sent_offset;
+}
+
+void ClientConnection::handle_resume_keys(const ResumeKeysFrame& frame) {
+  owner_->set_resume_keys(frame);
+  if (failover_ && failover_->allows_takeover())
+    context_.shared_resume_keys.add_keys(frame, owner_->get_group(), {id_, owner_->get_epoch()},
+                                         context_.now);
 }
 
 void ClientConnection::handle_log_group(const LogGroupFrame& frame) {

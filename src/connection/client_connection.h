@@ -78,6 +78,7 @@ class ClientConnection final : public Connection {
   void handle_store_position(const StorePositionFrame& frame, const PacketHeader& header);
   void handle_owner_vote(const VoteFrame& vote);
   void handle_prepare(const PrepareFrame& prepare, const QueueDelayFrame* queue);
+  void handle_resume_keys(const ResumeKeysFrame& frame);
   void handle_log_group(const LogGroupFrame& frame);
   void handle_owner_close(const CloseFrame& close, const Reason& reason);
   Channel& get_channel(Epoch epoch);

@@ -9,6 +9,7 @@
 #include "connection/key_ring.h"
 #include "connection/recorder.h"
 #include "connection/scheduler.h"
+#include "connection/shared_resume_keys.h"
 #include "crypto/packet_cipher.h"
 #include "handoff/credit.h"
 #include "hst/endpoint.h"
@@ -85,6 +86,7 @@ struct EndpointContext {
   const std::optional<Secret> status_secret;  // Empty if the endpoint is not a server.
   Recorder recorder;
   KeyRing key_ring{config};
+  SharedResumeKeys shared_resume_keys;
   HandoffCredit handoff_credit;
   Duration queue_delay{};       // See Endpoint::get_queue_delay.
   bool is_ejected = false;      // See Endpoint::set_ejected.

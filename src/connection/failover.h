@@ -36,6 +36,7 @@ class Failover {
   Failover(EndpointContext& context, Route client_route, const ResumeState& state);
 
   Duration get_timeout() const { return timeout_; }
+  bool allows_takeover() const { return allows_takeover_; }
   ClientParameters make_parameters() const;
   // As in Endpoint. `owner` is the current one.
   std::optional<TakeoverTicket> make_takeover_ticket(const PossibleOwner& owner) const;

@@ -13,7 +13,7 @@ namespace core {
 
 TakeoverTicket encode_takeover_ticket(const Secret& resume_secret, Epoch ticket_epoch,
                                       const PossibleOwner& owner) {
-  TakeoverTicket ticket{owner.get_connection(), owner.get_address(), owner.get_epoch(),
+  TakeoverTicket ticket{owner.get_connection(), owner.get_address(), owner.get_epoch(), ticket_epoch,
                         owner.get_group().version};
   append_values(ticket.bytes, TakeoverTicketFields{resume_secret,
                                                    ticket_epoch,

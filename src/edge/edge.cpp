@@ -40,6 +40,7 @@ void Edge::advance_time() {
     last_datagram_time_ = now;
     isolation_end_time_ = {};
   }
+  verifier_.apply_timeouts();
   const std::size_t end_index = sessions_.size() * (next_slice_index_ + 1) / kSliceCount;
   std::size_t drain_count = 0;
   for (; next_session_index_ < end_index; ++next_session_index_) {

@@ -4,7 +4,7 @@
 #include <map>
 
 #include "edge/resume_token.h"
-#include "hst/client.h"
+#include "edge/token_verifier.h"
 
 namespace hst::edge {
 
@@ -41,14 +41,18 @@ class Edge {
 
   // Call it after the Client's, and no later than at get_next_deadline().
   void advance_time();
-  TimePoint get_next_deadline() const { return sessions_.empty() ? kNever : next_slice_time_; }
+  TimePoint get_next_deadline() const {
+    return sessions_.empty() && verifier_.is_idle() ? kNever : next_slice_time_;
+  }
   // Sends every terminal to another edge, at a rate that those can accept.
   void start_drain() { is_draining_ = true; }
   bool is_draining() const { return is_draining_; }
   // Whether a session has recently waited for the cluster in vain, and no datagram has arrived since.
   bool is_isolated() const { return get_time() < isolation_end_time_; }
-  // Without any, as while no name resolves, a logon fails at once.
-  void set_admission_nodes(std::vector<ServerAddress> nodes) { config_.admission_nodes = std::move(nodes); }
+  // Ignores an empty list. Until the first other one, as while no name resolves, a logon fails at once.
+  void set_admission_nodes(std::vector<ServerAddress> nodes) {
+    if (!nodes.empty()) config_.admission_nodes = std::move(nodes);
+  }
   std::size_t get_session_count() const { return sessions_.size(); }
   EdgeStatistics& get_statistics() { return statistics_; }
   TokenSealer& get_sealer() { return sealer_; }
@@ -58,6 +62,7 @@ class Edge {
   TimePoint get_time() const { return clock_(); }
   const EdgeConfig& get_config() const { return config_; }
   Client& get_client() { return client_; }
+  TokenVerifier& get_verifier() { return verifier_; }
   LogonOptions make_logon_options(std::string_view token, const EdgeLogon& logon) const;
   // The members would have fenced a silent owner by then, if this edge reached them.
   Duration get_unreachable_timeout() const { return 2 * config_.failover_timeout; }
@@ -75,6 +80,7 @@ class Edge {
   TokenSealer sealer_;
   std::function<TimePoint()> clock_;
   EdgeStatistics statistics_;
+  TokenVerifier verifier_{*this};
   std::vector<Session*> sessions_;
   std::size_t next_session_index_ = 0;
   std::size_t next_slice_index_ = 0;

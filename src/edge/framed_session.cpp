@@ -57,21 +57,52 @@ const char* FramedSession::handle_message(const LogonMessage& logon) {
   if (edge_.is_draining()) return try_drain(), nullptr;
   if (edge_.get_config().admission_nodes.empty())
     return send_go_away({ReasonCode::kNoTarget, "no admission node's name resolves", kRetryDelay}), nullptr;
-  if (is_resume_) {
-    std::optional<ResumeToken> token = edge_.get_sealer().open_token(logon.resume_token);
-    if (!token) return send_close({ReasonCode::kUnauthorized, "the resume token is invalid"}, false), nullptr;
-    presented_token_ = std::make_unique<ResumeToken>(std::move(*token));
-  }
-  LogonOptions options = edge_.make_logon_options(
-      logon.logon_token,
-      {is_resume_ ? EdgeLogon::Kind::kVerification : EdgeLogon::Kind::kToken, client_address_});
+  is_resume_ ? start_verification(logon) : start_logon(logon);
+  return nullptr;
+}
+
+void FramedSession::start_logon(const LogonMessage& logon) {
+  LogonOptions options =
+      edge_.make_logon_options(logon.logon_token, {EdgeLogon::Kind::kToken, client_address_});
   options.parameters = logon.parameters;
   options.account_callback = [this](const AccountDigest& digest) { account_digest_ = digest; };
-  if (is_resume_) options.failover_timeout.reset();
   connector_.emplace(edge_.get_client(), std::move(options), edge_.get_time(),
                      [this](const ConnectorEvent& event) { handle_event(event); });
-  set_phase(is_resume_ ? Phase::kVerifying : Phase::kLoggingOn);
-  return nullptr;
+  set_phase(Phase::kLoggingOn);
+}
+
+void FramedSession::start_verification(const LogonMessage& logon) {
+  std::optional<ResumeToken> token = edge_.get_sealer().open_token(logon.resume_token);
+  if (!token)
+    return send_close({ReasonCode::kUnauthorized, "the resume token is invalid"}, /*is_final=*/false);
+  verification_ = std::make_shared<TokenVerifier::Request>(
+      TokenVerifier::Request{std::string{logon.logon_token}, logon.parameters, client_address_,
+                             [this, token = std::move(*token)](const TokenVerifier::Result& result) {
+                               start_takeover(token, result);
+                             }});
+  edge_.get_verifier().add_request(verification_);
+  set_phase(Phase::kVerifying);
+}
+
+void FramedSession::start_takeover(const ResumeToken& token, const TokenVerifier::Result& result) {
+  verification_.reset();
+  if (const auto* closed = std::get_if<Closed>(&result)) return refuse_logon(*closed);
+  account_digest_ = std::get<AccountDigest>(result);
+  if (token.account_digest != account_digest_)
+    return send_close({ReasonCode::kUnauthorized, "the resume token is another account's"},
+                      /*is_final=*/false);
+  TakeoverOptions options{token.ticket.bytes, saved_offset_, consumed_offset_,
+                          edge_.get_config().failover_timeout};
+  for (const ServerAddress& node : edge_.get_config().admission_nodes)
+    options.lookup_addresses.push_back(node.address);
+  connector_.emplace(edge_.get_client(), std::move(options), token.logon_request_size,
+                     [this](const ConnectorEvent& event) { handle_event(event); });
+  set_phase(Phase::kTakingOver);
+}
+
+void FramedSession::refuse_logon(const Closed& closed) {
+  const Reason reason{closed.reason_code, closed.reason, closed.retry_delay};
+  core::is_transient_failure(closed) ? send_go_away(reason) : send_close(reason, /*is_final=*/!is_resume_);
 }
 
 const char* FramedSession::handle_message(const ContinueMessage&) {
@@ -132,7 +163,11 @@ const char* FramedSession::handle_message(const CloseMessage& close) {
 
 void FramedSession::handle_event(const ConnectorEvent& event) {
   std::visit(
-      Overloaded{[&](const Connected&) { handle_connected(); }, [&](const Readable&) { wakeup_callback_(); },
+      Overloaded{[&](const Connected&) {
+                   ++edge_.get_statistics().logon_count;
+                   accept_session(Phase::kOpen);
+                 },
+                 [&](const Readable&) { wakeup_callback_(); },
                  [&](const Writable&) {
                    if (phase_ != Phase::kOpen) return;
                    flush_upstream();
@@ -161,30 +196,10 @@ void FramedSession::handle_event(const ConnectorEvent& event) {
       event);
 }
 
-void FramedSession::handle_connected() {
-  if (phase_ == Phase::kLoggingOn) {
-    ++edge_.get_statistics().logon_count;
-    return accept_session(Phase::kOpen);
-  }
-  const std::unique_ptr<ResumeToken> token = std::move(presented_token_);
-  connector_.reset();
-  if (token->account_digest != account_digest_)
-    return send_close({ReasonCode::kUnauthorized, "the resume token is another account's"},
-                      /*is_final=*/false);
-  TakeoverOptions options{token->ticket.bytes, saved_offset_, consumed_offset_,
-                          edge_.get_config().failover_timeout};
-  for (const ServerAddress& node : edge_.get_config().admission_nodes)
-    options.lookup_addresses.push_back(node.address);
-  connector_.emplace(edge_.get_client(), std::move(options), token->logon_request_size,
-                     [this](const ConnectorEvent& event) { handle_event(event); });
-  set_phase(Phase::kTakingOver);
-}
-
 void FramedSession::handle_final_offset(std::optional<StreamOffset> final_offset) {
   const std::unique_ptr<Closed> closed = std::move(closed_);
   const Reason reason{closed->reason_code, closed->reason, closed->retry_delay};
-  if (phase_ == Phase::kLoggingOn || phase_ == Phase::kVerifying)
-    return core::is_transient_failure(*closed) ? send_go_away(reason) : send_close(reason, !is_resume_);
+  if (phase_ == Phase::kLoggingOn) return refuse_logon(*closed);
   if (final_offset) advance_saved_offset(*final_offset);
   if (phase_ == Phase::kTakingOver && connector_->can_resume()) return accept_session(Phase::kDeciding);
   if (may_resume() && connector_->resume() == Status::kOk) return;
@@ -372,6 +387,7 @@ void FramedSession::send_go_away(const Reason& reason) {
 void FramedSession::release_connector() {
   if (connector_ && has_token_) connector_->detach();
   connector_.reset();
+  verification_.reset();
 }
 
 }  // namespace hst::edge

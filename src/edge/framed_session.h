@@ -48,8 +48,12 @@ class FramedSession final : public Session {
   const char* handle_message(const CloseMessage& close);
   const char* handle_message(const auto&) { return "only an edge sends this message type"; }
 
+  void start_logon(const LogonMessage& logon);
+  void start_verification(const LogonMessage& logon);
+  void start_takeover(const ResumeToken& token, const TokenVerifier::Result& result);
+  void refuse_logon(const Closed& closed);
+
   void handle_event(const ConnectorEvent& event);
-  void handle_connected();
   void handle_final_offset(std::optional<StreamOffset> final_offset);
   bool may_resume() const;
   void accept_session(Phase phase);
@@ -87,7 +91,7 @@ class FramedSession final : public Session {
   StreamOffset forwarded_offset_;
 
   AccountDigest account_digest_{};
-  std::unique_ptr<ResumeToken> presented_token_;  // Until its takeover starts.
+  std::shared_ptr<TokenVerifier::Request> verification_;
   // Of the terminal's token.
   Epoch token_epoch_;
   std::uint64_t token_group_version_ = 0;

@@ -12,7 +12,7 @@ constexpr std::size_t kSaltSize = 16;
 auto get_token_fields(auto& token) {
   auto& ticket = token.ticket;
   return std::tie(token.account_digest, token.logon_request_size, ticket.connection, ticket.owner_address,
-                  ticket.epoch, ticket.bytes);
+                  ticket.epoch, ticket.last_epoch, ticket.bytes);
 }
 
 }  // namespace

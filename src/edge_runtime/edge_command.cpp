@@ -157,6 +157,8 @@ class EdgeProcess {
         {{"terminal", statistics.terminal_byte_count}, {"gateway", statistics.gateway_byte_count}});
     writer.write_value("hst_edge_buffered_bytes", "Stream bytes that are not acknowledged.",
                        statistics.queued_size + endpoint_.get_statistics().buffered_bytes);
+    writer.write_value("hst_edge_node_handshakes_total", "Completed handshakes with nodes.",
+                       endpoint_.get_statistics().handshakes_completed);
     if (listener_) {
       writer.write_value("hst_edge_connections", "TCP connections.", listener_->get_connection_count());
       writer.write_value("hst_edge_refused_connections_total", "TCP connections beyond max_connections.",
@@ -176,12 +178,15 @@ class EdgeProcess {
   EdgeFiles files_;
   Endpoint endpoint_{make_endpoint_config(), read_clock()};
   Client client_{endpoint_};
-  ClientDriver driver_{loop_,
-                       client_,
-                       {.buffer_size = files_.cluster.settings.socket_buffer_size,
-                        .warning_callback = [](std::string_view text) {
-                          log_warning("socket warning", {{"details", text}});
-                        }}};
+  ClientDriver driver_{
+      loop_,
+      client_,
+      {.bind_address =
+           files_.self.udp_address.empty() ? SocketAddress{} : resolve_address(files_.self.udp_address),
+       .buffer_size = files_.cluster.settings.socket_buffer_size,
+       .warning_callback = [](std::string_view text) {
+         log_warning("socket warning", {{"details", text}});
+       }}};
   Edge edge_{client_, make_edge_config(), files_.resume_keys, [this] { return loop_.get_time(); }};
   std::optional<TerminalListener> listener_{std::in_place, loop_, edge_};  // Empty while the process exits.
   AddressWatcher addresses_{[this] { loop_.post([this] { update_admission_nodes(); }); }};

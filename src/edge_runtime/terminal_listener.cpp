@@ -1,5 +1,7 @@
 #include "edge_runtime/terminal_listener.h"
 
+#include <poll.h>
+
 #include <cstring>
 
 #include "runtime/http_listener.h"
@@ -46,6 +48,8 @@ void TerminalListener::accept_connections(Port& port) {
                                                  [this, &port] { watch_port(port); });
       return;
     }
+    // A terminal that has given up in the backlog must cost no handshake, or the backlog would never shrink.
+    if (pollfd state{descriptor.get(), POLLRDHUP}; poll(&state, 1, 0) > 0) continue;
     if (is_full()) {
       ++refused_count_;
       log_warning("connection refused at max_connections");

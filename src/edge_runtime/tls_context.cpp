@@ -2,14 +2,18 @@
 
 #include <fmt/core.h>
 
+#include "crypto/library_context.h"
+
 namespace hst::edge {
 namespace {
 
-TlsContext create_context() {
-  TlsContext context{SSL_CTX_new(TLS_method())};
+TlsContext create_context(OSSL_LIB_CTX* library) {
+  TlsContext context{SSL_CTX_new_ex(library, nullptr, TLS_method())};
   require_success(context && SSL_CTX_set_min_proto_version(context.get(), TLS1_2_VERSION) &&
                       SSL_CTX_set_cipher_list(context.get(), "ECDHE+AESGCM:ECDHE+CHACHA20"),
                   "cannot create a TLS context");
+  // Every client has one of these. P-384, which a system's configuration may prefer, takes 3 ms for each.
+  require_success(SSL_CTX_set1_groups_list(context.get(), "X25519:P-256"), "cannot select the TLS groups");
   SSL_CTX_set_options(context.get(), SSL_OP_NO_RENEGOTIATION | SSL_OP_NO_TICKET);
   // The two buffers of an idle connection would take 34 KiB.
   SSL_CTX_set_mode(context.get(), SSL_MODE_RELEASE_BUFFERS | SSL_MODE_ENABLE_PARTIAL_WRITE |
@@ -34,7 +38,7 @@ void require_authority(SSL_CTX& context, const std::filesystem::path& path) {
 TlsContext create_server_context(const std::filesystem::path& certificate_file,
                                  const std::filesystem::path& key_file,
                                  const std::filesystem::path& client_authority_file) {
-  TlsContext context = create_context();
+  TlsContext context = create_context(/*library=*/nullptr);
   require_success(SSL_CTX_use_certificate_chain_file(context.get(), certificate_file.c_str()),
                   fmt::format("{} must contain the edge's PEM certificate chain", certificate_file.string()));
   require_success(SSL_CTX_use_PrivateKey_file(context.get(), key_file.c_str(), SSL_FILETYPE_PEM) &&
@@ -45,7 +49,7 @@ TlsContext create_server_context(const std::filesystem::path& certificate_file,
 }
 
 TlsContext create_client_context(const std::filesystem::path& authority_file) {
-  TlsContext context = create_context();
+  TlsContext context = create_context(get_handshake_library_context());
   require_authority(*context, authority_file);
   return context;
 }

@@ -33,10 +33,10 @@ void Admission::read_logon(SessionHost& host) try {
                         {ReasonCode::kProtocolViolation, "the stream does not start with a logon request"});
   }
 
-  const auto identity = client_identities_.extract(host.handle);
-  AuthenticationRequest authentication{std::string{request->token},
-                                       context_.endpoint.get_info(host.handle).value().peer_address,
-                                       identity ? identity.mapped() : PeerIdentity{}};
+  const auto identity = client_identities_.find(host.handle);
+  AuthenticationRequest authentication{
+      std::string{request->token}, context_.endpoint.get_info(host.handle).value().peer_address,
+      identity != client_identities_.end() ? identity->second : PeerIdentity{}};
   const EdgeLogon::Kind kind = request->edge.value_or(EdgeLogon{}).kind;
   if (request->edge) {
     if (!is_edge(authentication.client_identity, context_.settings))
@@ -108,13 +108,11 @@ void Admission::apply_result(SessionHost& host, Result& result) {
               std::move(authenticated->attributes)};
   if (is_valid_account(logon.account)) host.state.account = logon.account;
   if (const std::optional<Reason> reason = check_logon(host, logon)) return reject_logon(host, *reason);
-  if (result.is_verification) {
-    host.state.account.clear();
-    return end_logon(host, {.account_digest = compute_account_digest(logon.account)}, "the token is valid");
-  }
   // The record has no payload, because the request contains a credential.
   if (context_.endpoint.consume(host.handle, result.request_size) != Status::kOk) return;
+  if (result.is_verification) return confirm_token(host);
 
+  client_identities_.erase(host.handle);
   context_.endpoint.start_session(host.handle, host.state.account);
   ++context_.metrics.verified_logon_count;
   context_.timers.cancel_timer(host.timer);
@@ -124,6 +122,20 @@ void Admission::apply_result(SessionHost& host, Result& result) {
   context_.sessions.index_account(host);
   context_.endpoint.record_checkpoint(host.handle, encode_session_state(host.state, {}, context_.get_time()));
   move_to_gateway(host);
+}
+
+// The edge may send further requests, which saves a handshake for each terminal of a lost edge.
+void Admission::confirm_token(SessionHost& host) {
+  if (!try_write_reply(host,
+                       {.account_digest = compute_account_digest(std::exchange(host.state.account, {}))}))
+    return reject_logon(host, {ReasonCode::kBufferLimit, "the edge does not read its replies"});
+  wait_for_logon(host, {});
+}
+
+bool Admission::try_write_reply(const SessionHost& host, const LogonReply& reply) {
+  Bytes message;
+  append_logon_reply(message, reply);
+  return context_.endpoint.write(host.handle, message).size == message.size();
 }
 
 std::optional<Reason> Admission::check_logon(const SessionHost& host, const Logon& logon) const try {
@@ -141,15 +153,9 @@ void Admission::reject_logon(SessionHost& host, Reason reason) {
   if (reason.text.empty()) reason.text = to_string(reason.code);
   ++context_.metrics.rejected_logon_count;
   log_session_problem(context_, host, "logon rejected", reason.text);
-  end_logon(host, {reason.text}, reason);
-}
-
-void Admission::end_logon(SessionHost& host, const LogonReply& reply, const Reason& reason) {
   context_.timers.cancel_timer(host.timer);
   host.phase = SessionPhase::kClosing;
-  Bytes message;
-  append_logon_reply(message, reply);
-  if (context_.endpoint.write(host.handle, message).size == message.size()) {
+  if (try_write_reply(host, {reason.text})) {
     context_.endpoint.record_session_end(host.handle, CloseCause::kClosedLocally, reason.code);
     context_.endpoint.close(host.handle, reason);
   } else {

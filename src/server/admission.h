@@ -35,7 +35,8 @@ class Admission {
 
   void set_logon_timeout(SessionHost& host, const char* reason_text);
   void apply_result(SessionHost& host, Result& result);
-  void end_logon(SessionHost& host, const LogonReply& reply, const Reason& reason);
+  void confirm_token(SessionHost& host);
+  bool try_write_reply(const SessionHost& host, const LogonReply& reply);
   std::optional<Reason> check_logon(const SessionHost& host, const Logon& logon) const;
 
   const Context& context_;

@@ -66,6 +66,7 @@ class ServerFixture : public testing::Test, private Authenticator {
   // Each call returns another account whose placement is that gateway.
   std::string choose_account(std::size_t gateway_index);
 
+  std::shared_ptr<const Credentials> create_credentials(const PeerIdentity& identity) const;
   TestTerminal& start_logon(const LogonRequest& request);
   // Sets an override, so that the account logs on at gateway-0 unless choose_account() returned it.
   TestTerminal& log_on(const std::string& account,
@@ -109,7 +110,6 @@ class ServerFixture : public testing::Test, private Authenticator {
   void authenticate_logon(const AuthenticationRequest& request, Callback callback) override {
     authenticate_(request, std::move(callback));
   }
-  std::shared_ptr<const Credentials> create_credentials(const PeerIdentity& identity) const;
   TestTerminal& connect_terminal(const TestNode& node, const EndpointConfig& config);
   // Advances to the next deadline, but not beyond `limit`.
   void run_step(TimePoint limit);
