@@ -42,8 +42,9 @@ int run_program(int argument_count, char** arguments) {
       {"calls", std::bind_front(run_seed, Suite::kCalls)},
       {"replication", std::bind_front(run_seed, Suite::kReplication)},
       {"machines", std::bind_front(run_seed, Suite::kMachines)},
-      {"server", std::bind_front(run_venue_seed, /*has_accounts=*/false)},
-      {"accounts", std::bind_front(run_venue_seed, /*has_accounts=*/true)},
+      {"server", std::bind_front(run_venue_seed, VenueSuite::kServer)},
+      {"accounts", std::bind_front(run_venue_seed, VenueSuite::kAccounts)},
+      {"edges", std::bind_front(run_venue_seed, VenueSuite::kEdges)},
       {"controller", run_controller_seed},
       {"spans", run_spans_seed},
       {"lifecycle", run_lifecycle_seed}};

@@ -1,1 +1,1 @@
-hst_add_module(hst_sim_venue hst_simulator hst_server hst_client hst_feed)
+hst_add_module(hst_sim_venue hst_simulator hst_server hst_edge hst_feed)

@@ -50,7 +50,8 @@ class LedgerSession final : public Base {
     verify_condition(this->get_account() == terminal_.account && !record_, "a wrong or repeated activation");
     record_ = &history_.sessions.emplace_back(
         SessionHistory{&terminal_, process_.get_host().get_index(), scheduler_.get_time()});
-    record_->connection = terminal_.id = this->get_connection_id();
+    record_->connection = this->get_connection_id();
+    if (!terminal_.has_input) terminal_.id = record_->connection;
     if (cause == ActivationCause::kLogon) schedule_report();
   }
 
@@ -59,6 +60,8 @@ class LedgerSession final : public Base {
     const Bytes expected = generate_payload(terminal_.index, ledger_.order_count * kOrderSize, kOrderSize);
     verify_condition(to_text(input).starts_with(to_text(expected)), "an order other than the next one");
     verify_condition(record_ && !record_->end_cause, "input outside its activation");
+    terminal_.id = this->get_connection_id();
+    terminal_.has_input = true;
     process_.spend_cpu_time(process_.get_host().get_config().cpu_costs.order);
     increment_counter(kOrderIndex);
     return kOrderSize;

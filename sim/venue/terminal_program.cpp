@@ -1,11 +1,7 @@
 #include "sim/venue/terminal_program.h"
 
-#include <cstring>
-
-#include "hst/state_codec.h"
 #include "sim/simulator/payload.h"
 #include "sim/simulator/violation.h"
-#include "sim/venue/account_ledger.h"
 
 namespace hst::sim {
 
@@ -60,31 +56,11 @@ void Terminal::write_orders() {
   if (size > 0) written_size_ += connector_.write(generate_payload(history_.index, written_size_, size)).size;
 }
 
-void Terminal::read_ledgers() {
-  const std::size_t size = sizeof(Ledger) + (venue_.has_accounts ? sizeof(std::uint64_t) : 0);
-  for (; connector_.peek().size() >= size; connector_.consume(size)) {
-    const Ledger previous = ledger_;
-    std::memcpy(&ledger_, connector_.peek().data(), sizeof ledger_);
-    std::array increments = {ledger_.order_count - previous.order_count,
-                             ledger_.report_count - previous.report_count,
-                             ledger_.fill_count - previous.fill_count};
-    std::ranges::sort(increments);
-    SIM_REQUIRE(
-        ledger_.terminal_index == history_.index && increments[1] == 0 && increments[2] == 1,
-        "P1: terminal {}: the ledger of {} orders, {} reports and {} fills follows that of {}, {} and {}",
-        history_.index, ledger_.order_count, ledger_.report_count, ledger_.fill_count, previous.order_count,
-        previous.report_count, previous.fill_count);
-    if (venue_.has_accounts && ledger_.order_count > previous.order_count) {
-      record_order_number(venue_, history_,
-                          StateReader(connector_.peek().subspan(sizeof(Ledger))).read_field<std::uint64_t>());
-    }
-  }
-  history_.reply_count = ledger_.order_count;
-}
+void Terminal::read_ledgers() { connector_.consume(ledgers_.read_ledgers(connector_.peek())); }
 
 void Terminal::finish_if_complete() {
   if (is_finished_ || !venue_.may_terminals_finish || !history_.is_connected) return;
-  if (ledger_.order_count < history_.order_count || ledger_.report_count < history_.report_count) return;
+  if (!ledgers_.is_complete()) return;
   is_finished_ = true;
   connector_.finish();
 }
@@ -123,9 +99,9 @@ void Terminal::handle_final_offset(const FinalOffsetResolved& resolved) {
   if (resolved.final_offset) {
     const std::uint64_t offset = resolved.final_offset->get_value();
     SIM_REQUIRE(
-        offset % kOrderSize == 0 && offset >= ledger_.order_count * kOrderSize && offset <= written_size_,
+        offset % kOrderSize == 0 && offset >= history_.reply_count * kOrderSize && offset <= written_size_,
         "final offset: terminal {}: final_offset={} after {} replies and {} written bytes", history_.index,
-        offset, ledger_.order_count, written_size_);
+        offset, history_.reply_count, written_size_);
   }
   if (connector_.resume() == Status::kOk) return;
   // A terminal that is cut off misses the CLOSE with which a shutdown ends its session.

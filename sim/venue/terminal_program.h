@@ -3,7 +3,7 @@
 #include <deque>
 
 #include "hst/client.h"
-#include "sim/venue/ledger_application.h"
+#include "sim/venue/ledger_reader.h"
 
 namespace hst::sim {
 
@@ -30,7 +30,7 @@ class Terminal {
   Process& process_;
   VenueHistory& venue_;
   TerminalHistory& history_;
-  Ledger ledger_{.terminal_index = history_.index};
+  LedgerReader ledgers_{venue_, history_};
   std::uint64_t due_order_count_ = 0;
   std::uint64_t written_size_ = 0;
   bool was_connected_ = false;

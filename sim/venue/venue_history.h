@@ -26,6 +26,7 @@ struct TerminalHistory {
   std::uint64_t report_count = 0;
 
   ConnectionId id;
+  bool has_input = false;  // The session of `id` has had some, so any other is from a lost logon.
   std::uint64_t reply_count = 0;
   std::uint64_t fed_count = 0;  // Orders in the feed.
   bool is_connected = false;
@@ -71,6 +72,7 @@ struct VenueHistory {
   bool has_shutdown = false;
   bool has_ejection = false;
   bool may_terminals_finish = false;
+  bool has_lost_admission_nodes = false;  // All of them, for good.
   std::deque<TerminalHistory> terminals;
   std::deque<SessionHistory> sessions;
   // For each node, since when the operator has known that it does not drain; kNever if it may.

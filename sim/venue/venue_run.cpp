@@ -3,6 +3,7 @@
 #include "sim/simulator/random_configuration.h"
 #include "sim/simulator/replica_checks.h"
 #include "sim/simulator/violation.h"
+#include "sim/venue/edge_group.h"
 #include "sim/venue/session_ends.h"
 #include "sim/venue/venue.h"
 #include "sim/venue/venue_checks.h"
@@ -16,17 +17,19 @@ constexpr Duration kConvergenceTimeout = 20s;
 
 class VenueRun {
  public:
-  VenueRun(bool has_accounts, std::uint64_t seed, bool is_tracing, Coverage& coverage)
-      : has_accounts_(has_accounts),
+  VenueRun(VenueSuite suite, std::uint64_t seed, bool is_tracing, Coverage& coverage)
+      : has_edges_(suite == VenueSuite::kEdges),
+        has_accounts_(suite == VenueSuite::kAccounts || (has_edges_ && seed % 2 == 0)),
         simulation_(seed, is_tracing),
         history_{.faults = faults_,
                  .coverage = coverage,
                  .admission_node_count = random_.draw_integer(1, 2),
                  .is_replicated = is_replicated_,
-                 .has_accounts = has_accounts} {}
+                 .has_accounts = has_accounts_} {}
 
   void run_phases() {
     add_terminal_hosts();
+    if (has_edges_) edges_.emplace(simulation_, venue_, history_);
     observe_hosts();
     if (is_replicated_) {
       wait_for_repair(simulation_);
@@ -35,12 +38,14 @@ class VenueRun {
     schedule_events(random_.draw_log_uniform(1, 15), duration_ / 2, &VenueRun::start_terminal);
     schedule_events(random_.draw_log_uniform(1, 15), duration_, &VenueRun::run_operation);
     schedule_events(random_.draw_integer(0, 4), duration_, &VenueRun::inject_fault);
+    if (edges_) schedule_events(random_.draw_log_uniform(1, 63), duration_, &VenueRun::inject_edge_fault);
     simulation_.run_for(duration_ + 1ms);
     faults_.wait_for_recovery(1s);
     is_healed_ = true;
     simulation_.get_network().heal_links();
     end_drains();
-    verify_convergence();
+    // The session of a lost edge cannot move.
+    if (!edges_) verify_convergence();
     finish_terminals();
     history_.coverage["total connections"] += history_.terminals.size();
     history_.coverage["total datagrams"] += simulation_.get_network().get_statistics().datagram_count;
@@ -93,6 +98,7 @@ class VenueRun {
       if (is_healed_ || record.machine != "source") return;
       if (random_.draw_bool(0.2)) venue_.write_fills(simulation_.get_host(host));
       if (random_.draw_bool(0.01)) schedule_events(1, 200us, &VenueRun::inject_fault);
+      if (edges_ && random_.draw_bool(0.03)) schedule_events(1, 2ms, &VenueRun::inject_edge_fault);
     };
   }
 
@@ -109,6 +115,10 @@ class VenueRun {
     if (!is_healed_) faults_.inject_fault(nullptr);
   }
 
+  void inject_edge_fault() {
+    if (!is_healed_) edges_->inject_fault();
+  }
+
   void start_terminal() {
     TerminalHistory terminal{.account = draw_account(),
                              .is_pipelined = random_.draw_bool(0.3),
@@ -118,6 +128,7 @@ class VenueRun {
       terminal.failover_timeout = random_.draw_log_uniform(50ms, 1s);
     terminal.order_interval = duration_ / terminal.order_count;
     terminal.report_interval = duration_ / terminal.report_count;
+    if (edges_) return edges_->start_terminal(terminal);
     venue_.start_terminal(*terminal_hosts_[random_.draw_index(terminal_hosts_.size())], terminal);
   }
 
@@ -249,6 +260,7 @@ class VenueRun {
 
   void finish_terminals() {
     history_.may_terminals_finish = true;
+    if (edges_) edges_->wait_for_terminals();
     for (Host* host : terminal_hosts_) host->schedule_task({}, [] {});
     simulation_.run_until_closed();
     if (has_accounts_) run_consecutive_sessions();
@@ -259,14 +271,16 @@ class VenueRun {
     simulation_.run_to_completion();
   }
 
+  const bool has_edges_;
   const bool has_accounts_;
   Simulation simulation_;
   Random& random_ = simulation_.get_scheduler().get_random();
-  bool is_replicated_ = random_.draw_bool(0.7) || has_accounts_;
+  bool is_replicated_ = random_.draw_bool(0.7) || has_accounts_ || has_edges_;
   Duration duration_ = random_.draw_log_uniform(500ms, 10s);
   FaultInjector faults_{simulation_, is_replicated_};
   VenueHistory history_;
   Venue venue_{simulation_, history_, draw_nodes()};
+  std::optional<EdgeGroup> edges_;
   std::vector<Host*> terminal_hosts_;
   std::set<std::string> moved_accounts_;
   bool is_healed_ = false;
@@ -274,8 +288,8 @@ class VenueRun {
 
 }  // namespace
 
-void run_venue_seed(bool has_accounts, std::uint64_t seed, bool is_tracing, Coverage& coverage) {
-  VenueRun(has_accounts, seed, is_tracing, coverage).run_phases();
+void run_venue_seed(VenueSuite suite, std::uint64_t seed, bool is_tracing, Coverage& coverage) {
+  VenueRun(suite, seed, is_tracing, coverage).run_phases();
 }
 
 }  // namespace hst::sim

@@ -4,8 +4,13 @@
 
 namespace hst::sim {
 
+enum class VenueSuite : std::uint8_t {
+  kServer,
+  kAccounts,  // The logs are replicated, and each account has a state.
+  kEdges,     // The logs are replicated, and the terminals use edges. Even seeds have accounts.
+};
+
 // Like run_seed(), for real Servers and Connectors under an operator's commands.
-// With `has_accounts`, the logs are replicated and each account has a state.
-void run_venue_seed(bool has_accounts, std::uint64_t seed, bool is_tracing, Coverage& coverage);
+void run_venue_seed(VenueSuite suite, std::uint64_t seed, bool is_tracing, Coverage& coverage);
 
 }  // namespace hst::sim

@@ -215,8 +215,9 @@ TEST(RandomRunTest, SeedDeterminesTheWholeTrace) {
   expect_equal_traces(std::bind_front(run_seed, Suite::kCalls), 10);
   expect_equal_traces(std::bind_front(run_seed, Suite::kReplication), 10);
   set_log_level(LogLevel::kOff);
-  expect_equal_traces(std::bind_front(run_venue_seed, /*has_accounts=*/false), 10);
-  expect_equal_traces(std::bind_front(run_venue_seed, /*has_accounts=*/true), 10);
+  expect_equal_traces(std::bind_front(run_venue_seed, VenueSuite::kServer), 10);
+  expect_equal_traces(std::bind_front(run_venue_seed, VenueSuite::kAccounts), 10);
+  expect_equal_traces(std::bind_front(run_venue_seed, VenueSuite::kEdges), 5);
 }
 
 }  // namespace
