@@ -36,9 +36,9 @@ NetworkModel::NetworkModel(const scenario::Scenario& scenario,
   for (const scenario::Event& event : scenario.events) {
     if (const auto* cut = std::get_if<scenario::Cut>(&event.action)) {
       scenario::Cut& merged = cuts_.emplace_back(event.at, *cut).second;
-      for (const std::size_t index : cut->from_controllers)
+      for (const std::size_t index : cut->from_services)
         std::get<scenario::NodeSet>(merged.from).push_back(scenario.get_node_count() + index);
-      for (const std::size_t index : cut->to_controllers)
+      for (const std::size_t index : cut->to_services)
         std::get<scenario::NodeSet>(merged.to).push_back(scenario.get_node_count() + index);
     }
     if (const auto* clone = std::get_if<scenario::Clone>(&event.action)) {
@@ -79,7 +79,8 @@ Duration NetworkModel::get_scenario_time(TimePoint now) const {
 
 NetworkModel::Path NetworkModel::find_path(const Sender& sender, NodeIndex node, TimePoint now) {
   Path path{.node = node};
-  if (sender.interface == Interface::kPublic) {
+  // Of the senders that find_node() knows, only an edge uses a public address.
+  if (sender.interface == Interface::kPublic && !find_node(sender.address)) {
     const TerminalProfile profile = get_terminal_profile(sender.address.port, class_links_.size());
     path.sender_class = profile.class_index;
     path.rtt_index = profile.rtt_index;

@@ -45,9 +45,8 @@ scenario::Scenario create_scenario(const ProxyOptions& options) {
 }
 
 // A scenario's events refer to its nodes by index, so these come first, in that order.
-std::vector<proxy::NodeAddresses> list_nodes(const ProxyOptions& options,
-                                             const scenario::Scenario& scenario) {
-  const ClusterConfig cluster = load_cluster_file(options.cluster_path);
+std::vector<proxy::NodeAddresses> list_nodes(const ProxyOptions& options, const scenario::Scenario& scenario,
+                                             const ClusterConfig& cluster) {
   std::set<std::string> selected_names;
   for (const std::string& name : expand_node_ranges(options.node_ranges)) {
     const bool is_controller = std::ranges::count(cluster.controllers, name, &ClusterNode::name) > 0;
@@ -91,7 +90,12 @@ std::vector<proxy::NodeAddresses> list_nodes(const ProxyOptions& options,
 int run_proxy(const ProxyOptions& options) {
   const scenario::Scenario scenario = create_scenario(options);
   EventLoop loop;
-  proxy::Relay relay(loop, scenario, list_nodes(options, scenario));
+  const ClusterConfig cluster = load_cluster_file(options.cluster_path);
+  proxy::Relay relay(loop, scenario, list_nodes(options, scenario, cluster));
+  for (std::size_t index = 0; index < scenario.edge_count; ++index) {
+    const scenario::NodeIndex node = scenario.get_edge_node_index(index);
+    relay.add_sender_address(parse_address(cluster.get_edge(scenario.get_node_name(node)).udp_address), node);
+  }
   bool is_stopped = false;
   const SignalWatcher signal_watcher(loop, {SIGINT, SIGTERM}, [&](int) { is_stopped = true; });
   std::optional<StartWatcher> start_watcher;

@@ -31,6 +31,10 @@ class Relay {
   Relay(const Relay&) = delete;
   Relay& operator=(const Relay&) = delete;
 
+  // As in NetworkModel.
+  void add_sender_address(const SocketAddress& address, NodeIndex node) {
+    model_.add_sender_address(address, node);
+  }
   void set_start_time(TimePoint start_time) { model_.set_start_time(start_time); }
   // While `is_batching`, a datagram may be 1 ms late, and costs less CPU time.
   void set_batching(bool is_batching) { is_batching_ = is_batching; }

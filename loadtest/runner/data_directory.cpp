@@ -104,12 +104,14 @@ void DataDirectory::create_cluster(const RunConfig& config) {
         config.plan.controllers);
   };
   cluster_ = write_cluster(kClusterFile, config.plan.cluster_nodes);
+  for (const ClusterEdge& edge : config.plan.edges) cluster_ = add_cluster_edge(cluster_.path, edge);
   if (config.scenario.has_clone())
     clone_cluster_ = write_cluster(kCloneClusterFile, make_clones(config.plan.cluster_nodes));
   if (config.coordination) {
-    // Both throw if their file is missing. A host must not create its own authority or token keys.
+    // These throw if their file is missing. A host must not create its own authority or token keys.
     load_terminal_credentials(cluster_);
     load_token_keys(cluster_);
+    if (!cluster_.edges.empty()) load_resume_keys(cluster_);
     if (cluster_.runs_etcd_members() && !fs::exists(get_etcd_authority_path(cluster_))) {
       throw_invalid_input(
           "controller_count={} needs {}; create the credentials with \"hst init --hosts\" and at least three "

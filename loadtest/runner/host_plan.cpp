@@ -79,6 +79,28 @@ void assign_controllers(const Scenario& scenario, const std::vector<Host>& hosts
   }
 }
 
+void assign_edges(const Scenario& scenario, const std::vector<Host>& hosts,
+                  const AddressAllocator& allocate_address, HostPlan& plan) {
+  const std::vector<std::size_t> server_hosts = select_hosts(hosts, &Host::has_servers);
+  plan.local_services = plan.local_controllers;
+  for (std::size_t index = 0; index < scenario.edge_count; ++index) {
+    // From the last host on, which has the fewest nodes.
+    const std::size_t host = server_hosts[server_hosts.size() - 1 - index % server_hosts.size()];
+    const std::size_t service = scenario.controller_count + index;
+    const std::string address = to_string(allocate_address(host));
+    ClusterEdge edge{.name = scenario.get_service_name(service),
+                     .address = address,
+                     .metrics_address = to_string(allocate_address(host)),
+                     .udp_address = address};
+    for (const scenario::TerminalClass& terminals : scenario.classes) {
+      if (terminals.uses_edge)
+        edge.failover_timeout = std::min(edge.failover_timeout, *terminals.failover_timeout);
+    }
+    plan.edges.push_back(std::move(edge));
+    if (host == plan.host_index) plan.local_services.push_back(service);
+  }
+}
+
 // The proxies and terminals represent the network and other machines, which busy nodes would not slow. Many
 // nodes together therefore get the scheduling weight of one process per core.
 int compute_node_nice_increment(std::size_t node_count, std::size_t core_count) {
@@ -167,6 +189,7 @@ HostPlan plan_host(const Scenario& scenario, const std::vector<Host>& hosts, std
   assign_nodes(scenario, hosts, allocate_address, plan);
   assign_probes(hosts, allocate_address, plan);
   assign_controllers(scenario, hosts, allocate_address, plan);
+  assign_edges(scenario, hosts, allocate_address, plan);
   plan.node_nice_increment =
       compute_node_nice_increment(plan.local_nodes.size(), hosts[host_index].core_count);
   assign_proxies(scenario, hosts[host_index], plan);

@@ -27,6 +27,8 @@ struct HostPlan {
   NodeSet local_nodes;
   std::vector<ClusterNode> controllers;  // Of all hosts.
   std::vector<std::size_t> local_controllers;
+  std::vector<ClusterEdge> edges;  // Of all hosts.
+  std::vector<std::size_t> local_services;
   int node_nice_increment = 0;
   std::optional<CorePartition> core_partition;
   std::vector<NodeSet> proxy_shards;  // The local nodes of each proxy process.

@@ -2,8 +2,8 @@
 
 #include <sched.h>
 
-#include "loadtest/runner/controller_group.h"
 #include "loadtest/runner/node_events.h"
+#include "loadtest/runner/service_group.h"
 #include "loadtest/runner/shard_group.h"
 #include "support/errors.h"
 #include "support/signal_watcher.h"
@@ -82,7 +82,7 @@ class HostRun {
     const WallTime start_time = std::chrono::system_clock::now() + kNotificationTime;
     set_start_time(start_time);
     events_.schedule_events(*start_time_, Duration::zero());
-    controllers_.schedule_events(*start_time_, Duration::zero());
+    services_.schedule_events(*start_time_, Duration::zero());
   }
 
   void start_with_other_hosts(const Coordination& coordination) {
@@ -90,7 +90,7 @@ class HostRun {
     const Duration elapsed_time = read_clock() - *start_time_;
     start_servers(elapsed_time);
     events_.schedule_events(*start_time_, elapsed_time);
-    controllers_.schedule_events(*start_time_, elapsed_time);
+    services_.schedule_events(*start_time_, elapsed_time);
     if (elapsed_time > config_.scenario.duration) return;
     wait_until_time(*start_time_ - coordination.setup_duration);
     if (!log_on_terminals(*start_time_) && !context_.data.is_resumed()) {
@@ -110,7 +110,7 @@ class HostRun {
   void start_servers(Duration elapsed_time) {
     const PastEvents past_events = replay_past_events(config_.scenario, elapsed_time);
     const HostPlan& plan = config_.plan;
-    controllers_.start_controllers(elapsed_time);
+    services_.start_services(elapsed_time);
     if (plan.local_nodes.empty()) return;
     print_progress(fmt::format("starting nodes: {}, proxy processes: {}", plan.local_nodes.size(),
                                plan.proxy_shards.size()));
@@ -123,8 +123,8 @@ class HostRun {
       proxies_.start_shard(shard, {"--nodes", names});
     }
     require_within(kStartTimeout, "the start of the proxies", [&] { return proxies_.are_all_ready(); });
-    require_within(kStartTimeout, "the start of the controller",
-                   [&] { return controllers_.are_all_ready(); });
+    require_within(kStartTimeout, "the start of the controllers and edges",
+                   [&] { return services_.are_all_ready(); });
     NodeSet nodes = plan.local_nodes;
     std::erase_if(nodes, [&](NodeIndex node) { return past_events.killed_nodes.contains(node); });
     for (const NodeIndex node : nodes) nodes_.start_node(node);
@@ -274,7 +274,7 @@ class HostRun {
   HostSampler sampler_;
   RunContext context_;
   ShardGroup proxies_{context_, "proxy"};
-  ControllerGroup controllers_{context_};
+  ServiceGroup services_{context_};
   NodeGroup nodes_{context_};
   ShardGroup terminals_{context_, "terminals"};
   NodeEvents events_{context_, nodes_};

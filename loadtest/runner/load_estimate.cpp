@@ -108,8 +108,10 @@ double get_simultaneous_resume_count(const Scenario& scenario) {
 
 bool needs_terminal_proxy(const Scenario& scenario) {
   for (ClassIndex index = 0; index < scenario.classes.size(); ++index) {
-    if (is_ever_impaired(scenario, index)) return true;
+    if (!scenario.classes[index].uses_edge && is_ever_impaired(scenario, index)) return true;
   }
+  // An edge reaches the nodes' public addresses over the server link.
+  if (scenario.edge_count > 0 && needs_server_proxy(scenario)) return true;
   return has_cut(scenario, /*is_terminal_link=*/true) || scenario.has_clone();
 }
 

@@ -101,9 +101,9 @@ struct Cut {
   NodesOrClass to;
   Duration duration{};
   bool is_one_way = false;
-  // The controllers on each side, whose nodes may then be empty.
-  std::vector<std::size_t> from_controllers;
-  std::vector<std::size_t> to_controllers;
+  // The services on each side, whose nodes may then be empty.
+  std::vector<std::size_t> from_services;
+  std::vector<std::size_t> to_services;
 };
 
 struct SetLink {
@@ -160,8 +160,8 @@ struct Event {
   Action action;
   std::string label;  // The action and its subject, such as "drain gateway-[0-1]".
   std::string name;   // If set, the report counts the handoff states that this event met.
-  // The controllers that a Kill, Restart or Pause hits too. Its nodes may then be empty.
-  std::vector<std::size_t> controllers;
+  // The services that a Kill, Restart or Pause hits too. Its nodes may then be empty.
+  std::vector<std::size_t> services;
 };
 
 }  // namespace hst::scenario

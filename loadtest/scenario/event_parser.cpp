@@ -21,9 +21,9 @@ std::optional<NodeIndex> find_node(const Scenario& scenario, const std::string& 
   return node;
 }
 
-std::optional<std::size_t> find_controller(const Scenario& scenario, const std::string& name) {
-  for (std::size_t index = 0; index < scenario.controller_count; ++index) {
-    if (name == fmt::format("controller-{}", index)) return index;
+std::optional<std::size_t> find_service(const Scenario& scenario, const std::string& name) {
+  for (std::size_t index = 0; index < scenario.get_service_count(); ++index) {
+    if (name == scenario.get_service_name(index)) return index;
   }
   return std::nullopt;
 }
@@ -62,14 +62,14 @@ class EventParser {
     const auto& [name, parse_action] = kActions[table_.get("action").as_choice(names)];
     label_ = name;
     Action action = (this->*parse_action)();
-    if (!controllers_.empty() && !std::holds_alternative<Kill>(action) &&
+    if (!services_.empty() && !std::holds_alternative<Kill>(action) &&
         !std::holds_alternative<Restart>(action) && !std::holds_alternative<Pause>(action)) {
-      table_.get("action").fail("only kill, restart, pause and cut apply to a controller");
+      table_.get("action").fail("only kill, restart, pause and cut apply to a controller or an edge");
     }
     return {.at = at_,
             .action = std::move(action),
             .label = label_,
-            .controllers = {controllers_.begin(), controllers_.end()}};
+            .services = {services_.begin(), services_.end()}};
   }
 
  private:
@@ -120,7 +120,7 @@ class EventParser {
 
   Action parse_pause() {
     if (select_key("class", "nodes") == "nodes") return parse_node_fault<Pause>();
-    PauseTerminals pause{.class_index = parse_class("class"), .duration = parse_required_duration()};
+    PauseTerminals pause{.class_index = parse_udp_class("class"), .duration = parse_required_duration()};
     parse_optional_key(table_, "fraction", pause.fraction, parse_fraction);
     return pause;
   }
@@ -148,11 +148,11 @@ class EventParser {
 
   Action parse_cut() {
     Cut cut;
-    for (const auto& [key, side, controllers] : {std::tuple{"from", &cut.from, &cut.from_controllers},
-                                                 std::tuple{"to", &cut.to, &cut.to_controllers}}) {
+    for (const auto& [key, side, services] :
+         {std::tuple{"from", &cut.from, &cut.from_services}, std::tuple{"to", &cut.to, &cut.to_services}}) {
       *side = parse_nodes_or_class(key);
-      controllers->assign(controllers_.begin(), controllers_.end());
-      controllers_.clear();
+      services->assign(services_.begin(), services_.end());
+      services_.clear();
     }
     cut.duration = parse_required_duration();
     parse_optional_key(table_, "one_way", cut.is_one_way, parse_bool);
@@ -184,7 +184,7 @@ class EventParser {
   }
 
   Action parse_rebind() {
-    Rebind rebind{parse_class("class")};
+    Rebind rebind{parse_udp_class("class")};
     parse_optional_key(table_, "fraction", rebind.fraction, parse_fraction);
     return rebind;
   }
@@ -218,8 +218,8 @@ class EventParser {
     std::set<NodeIndex> nodes;
     for (const TomlValue& value : table_.get(key).as_list()) {
       for (const std::string& name : value.parse_with(expand_node_range)) {
-        if (const std::optional<std::size_t> controller = find_controller(scenario_, name)) {
-          controllers_.insert(*controller);
+        if (const std::optional<std::size_t> service = find_service(scenario_, name)) {
+          services_.insert(*service);
           continue;
         }
         const std::optional<NodeIndex> node = find_node(scenario_, name);
@@ -232,7 +232,7 @@ class EventParser {
       }
       extend_label(key, value);
     }
-    if (nodes.empty() && controllers_.empty()) table_.get(key).fail("must name at least one node");
+    if (nodes.empty() && services_.empty()) table_.get(key).fail("must name at least one node");
     return {nodes.begin(), nodes.end()};
   }
 
@@ -253,6 +253,12 @@ class EventParser {
     return table_.get(key).as_choice(names);
   }
 
+  ClassIndex parse_udp_class(std::string_view key) {
+    const ClassIndex index = parse_class(key);
+    if (scenario_.classes[index].uses_edge) table_.get(key).fail(R"(this action needs transport = "udp")");
+    return index;
+  }
+
   NodesOrClass parse_nodes_or_class(std::string_view key) {
     const TomlValue value = table_.get(key);
     if (value.is_string() && !has_node_prefix(value.as_string())) return parse_class(key);
@@ -266,7 +272,7 @@ class EventParser {
   const TomlValue& table_;
   const Scenario& scenario_;
   Duration at_;
-  std::set<std::size_t> controllers_;
+  std::set<std::size_t> services_;
   std::string label_;
 };
 

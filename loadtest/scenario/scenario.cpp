@@ -6,13 +6,22 @@
 namespace hst::scenario {
 
 bool Scenario::has_controller_cut() const {
-  return std::ranges::any_of(events, [](const Event& event) {
+  const auto has_controller = [this](const std::vector<std::size_t>& services) {
+    return !services.empty() && services.front() < controller_count;
+  };
+  return std::ranges::any_of(events, [&](const Event& event) {
     const auto* cut = std::get_if<Cut>(&event.action);
-    return cut != nullptr && !(cut->from_controllers.empty() && cut->to_controllers.empty());
+    return cut != nullptr && (has_controller(cut->from_services) || has_controller(cut->to_services));
   });
 }
 
+std::string Scenario::get_service_name(std::size_t service) const {
+  return service < controller_count ? "controller-" + std::to_string(service)
+                                    : "edge-" + std::to_string(service - controller_count);
+}
+
 std::string Scenario::get_node_name(NodeIndex node) const {
+  if (node >= get_node_count()) return get_service_name(node - get_node_count());
   return is_gateway(node) ? "gateway-" + std::to_string(node - admission_count)
                           : "admission-" + std::to_string(node);
 }

@@ -31,6 +31,7 @@ struct TerminalClass {
   double invalid_token_fraction = 0;
   bool reconnect = true;
   std::optional<Duration> failover_timeout;  // If set, a terminal resumes after it has lost its owner.
+  bool uses_edge = false;
   Link link;
 };
 
@@ -47,6 +48,7 @@ struct Scenario {
   std::uint32_t admission_count = 1;
   std::uint32_t gateway_count = 2;
   std::uint32_t controller_count = 1;  // Several run an etcd.
+  std::uint32_t edge_count = 0;
   Link server_link;
   bool is_traced = false;
   std::string node_settings;         // The body of the [node] table as TOML text, for the cluster file.
@@ -57,9 +59,15 @@ struct Scenario {
   std::vector<Expectation> expectations;
 
   std::uint32_t get_node_count() const { return admission_count + gateway_count; }
+  // The controllers, and then the edges. Where services and nodes share indexes, the services come last.
+  std::uint32_t get_service_count() const { return controller_count + edge_count; }
+  std::string get_service_name(std::size_t service) const;
+  NodeIndex get_edge_node_index(std::size_t edge) const {
+    return static_cast<NodeIndex>(get_node_count() + controller_count + edge);
+  }
   bool has_controller_cut() const;
   bool is_gateway(NodeIndex node) const { return node >= admission_count; }
-  // "admission-0", "gateway-7".
+  // "admission-0", "gateway-7", or that of a service.
   std::string get_node_name(NodeIndex node) const;
   std::vector<std::string> get_node_names(const NodeSet& nodes) const;
   std::uint32_t get_terminal_count() const;

@@ -74,7 +74,7 @@ std::vector<Event> parse_events(const TomlValue& tables, const Scenario& scenari
 std::string parse_class_name(const TomlValue& value, const Scenario& scenario) {
   std::string name = parse_name(value);
   if (has_node_prefix(name))
-    value.fail(R"(the prefixes "admission-", "gateway-" and "controller-" are reserved for nodes)");
+    value.fail(R"(the prefixes "admission-", "gateway-", "controller-" and "edge-" are reserved for nodes)");
   if (std::ranges::count(scenario.classes, name, &TerminalClass::name) > 0) {
     value.fail(fmt::format("another class is already named \"{}\"", name));
   }
@@ -124,6 +124,13 @@ TerminalClass parse_terminal_class(const TomlValue& table, const Scenario& scena
   parse_optional_key(table, "reconnect", result.reconnect, parse_bool);
   parse_optional_key(table, "failover_timeout", result.failover_timeout, parse_positive_time);
   parse_optional_key(table, "link", result.link, parse_link);
+  if (const auto value = table.find("transport")) result.uses_edge = value->as_choice({"udp", "edge"}) == 1;
+  if (!result.uses_edge) return result;
+  if (scenario.edge_count == 0) table.get("transport").fail("requires a positive edge_count");
+  if (result.invalid_token_fraction > 0 || result.link != Link{.rtt = result.link.rtt})
+    table.get("transport")
+        .fail("an edge's terminals have no invalid_token_fraction, and their link has only an rtt");
+  if (!result.failover_timeout) result.failover_timeout = std::chrono::seconds{1};
   return result;
 }
 
@@ -187,6 +194,8 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
   parse_optional_key(root, "gateway_count", scenario.gateway_count, parse_node_count);
   if (const auto value = root.find("controller_count"))
     scenario.controller_count = static_cast<std::uint32_t>(value->as_integer(1, 7));
+  if (const auto value = root.find("edge_count"))
+    scenario.edge_count = static_cast<std::uint32_t>(value->as_integer(0, kMaxNodeCount));
   if (const auto table = root.find("server_link"))
     scenario.server_link = apply_update({}, parse_server_link_update(*table));
 

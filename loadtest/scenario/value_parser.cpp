@@ -91,7 +91,8 @@ LinkUpdate parse_server_link_update(const TomlValue& table) {
 Link parse_link(const TomlValue& table) { return apply_update({}, parse_link_update(table)); }
 
 bool has_node_prefix(std::string_view name) {
-  return name.starts_with("admission-") || name.starts_with("controller-") || name.starts_with("gateway-");
+  return name.starts_with("admission-") || name.starts_with("controller-") || name.starts_with("edge-") ||
+         name.starts_with("gateway-");
 }
 
 }  // namespace hst::scenario

@@ -31,16 +31,16 @@ bool record_failure(ShardContext& context, const TerminalIdentity& terminal,
 }
 
 Connection::Connection(ShardContext& context, const TerminalIdentity& terminal,
-                       std::unique_ptr<Connector> connector, FailoverMeter& failover_meter,
+                       std::unique_ptr<Transport> transport, FailoverMeter& failover_meter,
                        TimePoint logon_begin_time)
     : context_(context),
       terminal_(terminal),
       result_(context.result.classes[terminal.profile.class_index]),
-      connector_(std::move(connector)),
+      transport_(std::move(transport)),
       failover_meter_(failover_meter),
-      stream_(terminal.index, connector_->get_info().value().id,
+      stream_(terminal.index, transport_->get_info().value().id,
               venue::hash_account(context.scenario.get_account_name(terminal.index)),
-              terminal.has_valid_token, connector_->get_info().value().written_offset),
+              terminal.has_valid_token, transport_->get_info().value().written_offset),
       latencies_(
           result_, read_clock(),
           [this](TimePoint begin_time, Duration delay) {
@@ -54,11 +54,11 @@ Connection::Connection(ShardContext& context, const TerminalIdentity& terminal,
               slice->record_background_latency(latency);
           }),
       logon_begin_time_(logon_begin_time),
-      owner_(connector_->get_info().value().peer_address) {}
+      owner_(transport_->get_info().value().peer_address) {}
 
 void Connection::write_orders(OrderQueue& queue, bool should_split) {
   if (!write_remainder()) return;
-  if (phase_ == Phase::kFinishing) connector_->finish();
+  if (phase_ == Phase::kFinishing) transport_->finish();
   for (; is_open() && remainder_.empty() && !queue.empty(); queue.pop_front()) {
     stream_.append_order(queue.front(), context_.message_buffer);
     const std::size_t size = context_.message_buffer.size();
@@ -68,7 +68,7 @@ void Connection::write_orders(OrderQueue& queue, bool should_split) {
 
 void Connection::write_message_buffer(std::size_t size_limit) {
   const ByteView message = context_.message_buffer;
-  const ByteView unwritten = message.subspan(connector_->write(message.first(size_limit)).size);
+  const ByteView unwritten = message.subspan(transport_->write(message.first(size_limit)));
   remainder_storage_.assign(unwritten.begin(), unwritten.end());
   remainder_ = remainder_storage_;
   result_.payload_bytes += message.size();
@@ -77,7 +77,7 @@ void Connection::write_message_buffer(std::size_t size_limit) {
 
 bool Connection::write_remainder() {
   if (remainder_.empty()) return true;
-  remainder_ = remainder_.subspan(connector_->write(remainder_).size);
+  remainder_ = remainder_.subspan(transport_->write(remainder_));
   if (remainder_.empty()) remainder_storage_ = Bytes{};
   return remainder_.empty();
 }
@@ -85,7 +85,7 @@ bool Connection::write_remainder() {
 void Connection::read_messages() {
   if (phase_ == Phase::kAbortedOnError) return;
   const TimePoint now = read_clock();
-  const ByteView input = connector_->peek();
+  const ByteView input = transport_->peek();
   std::size_t read_size = 0;
   const Overloaded handle_outcome{
       [&](const OrderAnswered& answer) { record_answer(answer.scheduled_time, now); },
@@ -99,7 +99,7 @@ void Connection::read_messages() {
     read_size += parsed.size;
   }
   result_.payload_bytes += read_size;
-  connector_->consume(read_size);
+  transport_->consume(read_size);
 }
 
 void Connection::abort_on_error(const InvalidMessage& invalid) {
@@ -108,7 +108,7 @@ void Connection::abort_on_error(const InvalidMessage& invalid) {
       fmt::format("account {}, connection {:016x}: {}", context_.scenario.get_account_name(terminal_.index),
                   stream_.get_history().id.get_value(), invalid.reason));
   phase_ = Phase::kAbortedOnError;
-  connector_->abort("the terminal received an invalid message");
+  transport_->abort("the terminal received an invalid message");
 }
 
 void Connection::handle_logon_acceptance() {
@@ -142,7 +142,7 @@ void Connection::record_answer(TimePoint scheduled_time, TimePoint now) {
 void Connection::finish() {
   if (!is_open()) return;
   phase_ = Phase::kFinishing;
-  if (write_remainder()) connector_->finish();
+  if (write_remainder()) transport_->finish();
 }
 
 void Connection::disconnect(bool is_graceful) {
@@ -151,12 +151,12 @@ void Connection::disconnect(bool is_graceful) {
   is_end_injected_ = true;
   if (is_graceful) return finish();
   phase_ = Phase::kAbortedByEvent;
-  connector_->abort("the scenario disconnects the terminal");
+  transport_->abort("the scenario disconnects the terminal");
 }
 
 Closed Connection::abandon() {
   const Closed closed{CloseCause::kClosedLocally, "the run ended first"};
-  connector_->abort(closed.reason);
+  transport_->abort(closed.reason);
   return closed;
 }
 
@@ -165,7 +165,7 @@ void Connection::handle_handoff(const HandoffPreparing& handoff) {
   latencies_.begin_handoff(handoff.epoch, is_owner_admission_, now, get_base_rtt(now));
   handoff_targets_[handoff.epoch] = handoff.target_address;
   if (is_owner_admission_) return;
-  if (const std::optional<ConnectionInfo> info = connector_->get_info()) {
+  if (const std::optional<ConnectionInfo> info = transport_->get_info()) {
     const std::uint64_t size = stream_.compute_outstanding_size(info->sent_offset);
     result_.outstanding_sizes.merge({size, size});
   }
@@ -206,7 +206,7 @@ void Connection::record_close(const Closed& closed) {
 }
 
 void Connection::handle_resume(const Resumed& resumed) {
-  const ConnectionInfo info = connector_->get_info().value();
+  const ConnectionInfo info = transport_->get_info().value();
   is_interrupted_ = is_end_injected_ = false;
   owner_ = info.peer_address;
   handoff_targets_.clear();
@@ -217,12 +217,12 @@ void Connection::handle_resume(const Resumed& resumed) {
 }
 
 OrderQueue Connection::take_unsent_orders() {
-  const LoggedOffsets offsets = connector_->get_logged_offsets();
+  const LoggedOffsets offsets = transport_->get_logged_offsets();
   return stream_.handle_close(offsets.saved_offset, offsets.sent_offset);
 }
 
 OrderQueue Connection::handle_final_offset() {
-  const std::optional<StreamOffset> final_offset = connector_->get_logged_offsets().final_offset;
+  const std::optional<StreamOffset> final_offset = transport_->get_logged_offsets().final_offset;
   const bool is_completed = phase_ == Phase::kCompleted;
   if (!is_completed && phase_ != Phase::kLogonRefused) {
     if (final_offset) {

@@ -7,6 +7,7 @@
 #include "loadtest/terminals/order_stream.h"
 #include "loadtest/terminals/shard_context.h"
 #include "loadtest/terminals/socket_pool.h"
+#include "loadtest/terminals/transport.h"
 
 namespace hst::terminals {
 
@@ -28,11 +29,11 @@ inline bool is_refusal(const Closed& closed) {
 }
 
 // One connection of a terminal, from the end of the handshake and across resumes until its last final offset
-// is known. It runs an OrderStream on a Connector and records the connection's measurements.
+// is known. It runs an OrderStream on a Transport and records the connection's measurements.
 class Connection {
  public:
-  // `connector` has reported LogonSent. `logon_begin_time` is the start of its first handshake.
-  Connection(ShardContext& context, const TerminalIdentity& terminal, std::unique_ptr<Connector> connector,
+  // `transport` has reported LogonSent. `logon_begin_time` is the start of its first handshake.
+  Connection(ShardContext& context, const TerminalIdentity& terminal, std::unique_ptr<Transport> transport,
              FailoverMeter& failover_meter, TimePoint logon_begin_time);
 
   bool is_logged_on() const { return stream_.is_logged_on(); }
@@ -60,7 +61,7 @@ class Connection {
   void record_close(const Closed& closed);
   // After record_close(): whether the terminal waits for the final offset in order to resume.
   bool is_interrupted() const { return is_interrupted_; }
-  bool try_resume() { return connector_->resume() == Status::kOk; }
+  bool try_resume() { return transport_->try_resume(); }
   void handle_resume(const Resumed& resumed);
   // Once the connection will not be resumed, both return orders that no server has or will get.
   OrderQueue take_unsent_orders();
@@ -86,7 +87,7 @@ class Connection {
   ShardContext& context_;
   TerminalIdentity terminal_;
   report::ClassResult& result_;
-  std::unique_ptr<Connector> connector_;
+  std::unique_ptr<Transport> transport_;
   FailoverMeter& failover_meter_;
   Phase phase_ = Phase::kOpen;
   bool is_end_injected_ = false;

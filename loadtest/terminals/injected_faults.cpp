@@ -19,7 +19,10 @@ InjectedFaults::InjectedFaults(const scenario::Scenario& scenario, Duration live
   for (scenario::ClassIndex index = 0; index < scenario.classes.size(); ++index) {
     if (const auto timeout = scenario.classes[index].failover_timeout) failover_timeouts_[index] = *timeout;
   }
-  for (const scenario::Event& event : scenario.events) add_event(event);
+  for (const scenario::Event& event : scenario.events) {
+    add_event(event);
+    add_edge_event(scenario, event);
+  }
 }
 
 void InjectedFaults::add_event(const scenario::Event& event) {
@@ -71,6 +74,23 @@ void InjectedFaults::add_event(const scenario::Event& event) {
   std::visit(Overloaded{add_kill, add_restart, add_clone, add_pause, add_cpu_limit, add_terminal_pause,
                         add_cut, add_link_change, [](const auto&) {}},
              event.action);
+}
+
+// Each fault of an edge may end its TCP connections, until its terminals have noticed it.
+void InjectedFaults::add_edge_event(const scenario::Scenario& scenario, const scenario::Event& event) {
+  std::vector<std::size_t> services = event.services;
+  Duration duration = kRestartMargin;
+  if (const auto* pause = std::get_if<scenario::Pause>(&event.action)) duration += pause->duration;
+  if (const auto* cut = std::get_if<scenario::Cut>(&event.action)) {
+    duration += cut->duration;
+    services = cut->from_services;
+    services.insert(services.end(), cut->to_services.begin(), cut->to_services.end());
+  }
+  for (const std::size_t service : services) {
+    outages_.push_back({.node = static_cast<scenario::NodeIndex>(scenario.get_node_count() + service),
+                        .period = {event.at, event.at + duration},
+                        .kind = Kind::kCrash});
+  }
 }
 
 bool InjectedFaults::is_long_enough(const Outage& outage, scenario::ClassIndex class_index) const {

@@ -29,6 +29,7 @@ class InjectedFaults {
   };
 
   void add_event(const scenario::Event& event);
+  void add_edge_event(const scenario::Scenario& scenario, const scenario::Event& event);
   bool is_long_enough(const Outage& outage, scenario::ClassIndex class_index) const;
 
   Duration liveness_timeout_;

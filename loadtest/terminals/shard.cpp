@@ -1,6 +1,7 @@
 #include "loadtest/terminals/shard.h"
 
 #include <algorithm>
+#include <csignal>
 
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
@@ -51,6 +52,16 @@ ShardContext make_context(EventLoop& loop, const ClusterConfig& cluster, const s
   for (scenario::ClassIndex index = 0; index < scenario.classes.size(); ++index) {
     context.link_periods.push_back(scenario::get_link_periods(scenario, index));
   }
+  if (scenario.edge_count == 0) return context;
+  std::signal(SIGPIPE, SIG_IGN);  // OpenSSL writes without MSG_NOSIGNAL.
+  context.edges = std::make_unique<EdgeAccess>(edge::create_client_context(get_edge_authority_path(cluster)),
+                                               load_resume_keys(cluster));
+  for (std::size_t index = 0; index < scenario.edge_count; ++index) {
+    const scenario::NodeIndex node = scenario.get_edge_node_index(index);
+    const SocketAddress address = resolve_address(cluster.get_edge(scenario.get_node_name(node)).address);
+    context.edges->addresses.push_back(address);
+    context.node_indices[address] = node;
+  }
   return context;
 }
 
@@ -86,7 +97,7 @@ Shard::Shard(EventLoop& loop, const ClusterConfig& cluster, const scenario::Scen
     const bool has_valid_token =
         !is_selected(index - terminal_class.first_terminal_index, terminal_class.invalid_token_fraction);
     terminals_.emplace_back(context_, TerminalIdentity{index, profile, has_valid_token},
-                            sockets_.assign_socket(profile));
+                            terminal_class.uses_edge ? nullptr : &sockets_.assign_socket(profile));
     if (!terminal_class.connect_at) waiting_for_logon_.push_back(&terminals_.back());
   }
 }

@@ -3,6 +3,8 @@
 #include <algorithm>
 #include <map>
 
+#include "edge/resume_token.h"
+#include "edge_runtime/tls_context.h"
 #include "hst/cluster_file.h"
 #include "hst/connector.h"
 #include "hst/event_loop.h"
@@ -14,6 +16,15 @@
 #include "support/units.h"
 
 namespace hst::terminals {
+
+struct EdgeAccess {
+  EdgeAccess(edge::TlsContext tls_context, std::vector<Secret> resume_keys)
+      : tls(std::move(tls_context)), sealer(std::move(resume_keys)) {}
+
+  std::vector<SocketAddress> addresses;
+  edge::TlsContext tls;
+  edge::TokenSealer sealer;
+};
 
 // What the terminals of one process share: their environment, and the results that they add to.
 struct ShardContext {
@@ -28,7 +39,8 @@ struct ShardContext {
   RandomEngine random;
   std::optional<TimePoint> start_time;
   HandshakePacer handshake_pacer{loop};
-  Bytes message_buffer;  // Reused for each message that is written.
+  std::unique_ptr<EdgeAccess> edges;  // Null without an edge_count.
+  Bytes message_buffer;               // Reused for each message that is written.
 
   std::vector<Duration> slice_times = report::list_slice_times(scenario);
 

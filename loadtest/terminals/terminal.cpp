@@ -3,6 +3,7 @@
 #include <algorithm>
 
 #include "hst/token.h"
+#include "loadtest/terminals/edge_transport.h"
 
 namespace hst::terminals {
 namespace {
@@ -20,7 +21,7 @@ constexpr std::uint64_t kMaxPendingOrderCount = 16'000'000;
 
 }  // namespace
 
-Terminal::Terminal(ShardContext& context, const TerminalIdentity& identity, TerminalSocket& socket)
+Terminal::Terminal(ShardContext& context, const TerminalIdentity& identity, TerminalSocket* socket)
     : context_(context),
       identity_(identity),
       class_(context.scenario.classes[identity.profile.class_index]),
@@ -42,7 +43,8 @@ bool Terminal::is_logon_pending() const {
 // --- Orders ---
 
 void Terminal::submit_orders(std::uint32_t order_count, std::uint32_t reply_count, TimePoint scheduled_time) {
-  if (is_trading_ && !socket_.is_suspended()) queue_orders(order_count, reply_count, scheduled_time);
+  if (is_trading_ && (socket_ == nullptr || !socket_->is_suspended()))
+    queue_orders(order_count, reply_count, scheduled_time);
 }
 
 void Terminal::queue_orders(std::uint32_t order_count, std::uint32_t reply_count, TimePoint scheduled_time) {
@@ -133,9 +135,14 @@ void Terminal::start_handshake(TimePoint logon_begin_time) {
   const auto handler = [this, index = ++logon_index_](const ConnectorEvent& event) {
     handle_event(index, event);
   };
-  state_ = Handshaking{
-      std::make_unique<Connector>(socket_.get_client(), create_logon_options(), read_clock(), handler),
-      logon_begin_time};
+  std::unique_ptr<Transport> transport;
+  if (class_.uses_edge) {
+    transport = std::make_unique<EdgeTransport>(context_, identity_.profile, create_logon_options(), handler);
+  } else {
+    transport =
+        std::make_unique<UdpTransport>(socket_->get_client(), create_logon_options(), read_clock(), handler);
+  }
+  state_ = Handshaking{std::move(transport), logon_begin_time};
 }
 
 LogonOptions Terminal::create_logon_options() const {
@@ -159,8 +166,8 @@ LogonOptions Terminal::create_logon_options() const {
 
 void Terminal::handle_logon_sent() {
   Handshaking handshake = std::move(std::get<Handshaking>(state_));
-  admission_index_ = handshake.connector->get_server_index() + 1;
-  state_ = Online{std::make_unique<Connection>(context_, identity_, std::move(handshake.connector),
+  admission_index_ = handshake.transport->get_server_index() + 1;
+  state_ = Online{std::make_unique<Connection>(context_, identity_, std::move(handshake.transport),
                                                failover_meter_, handshake.logon_begin_time)};
   queue_orders(class_.pipelined_order_count, 1, read_clock());
 }
@@ -205,11 +212,11 @@ void Terminal::handle_close(const Closed& closed) {
 }
 
 void Terminal::handle_handshake_failure(const Closed& closed) {
-  const auto& [connector, begin_time] = std::get<Handshaking>(state_);
-  const SocketAddress address = context_.admission_nodes[connector->get_server_index()].address;
+  const auto& [transport, begin_time] = std::get<Handshaking>(state_);
+  const SocketAddress address = context_.admission_nodes[transport->get_server_index()].address;
   if (!is_refusal(closed))
     is_outage_injected_ = record_failure(context_, identity_, {address}, begin_time, closed.reason);
-  admission_index_ = connector->get_server_index() + 1;
+  admission_index_ = transport->get_server_index() + 1;
   schedule_reconnect(/*was_logged_on=*/false, closed.retry_delay);
 }
 

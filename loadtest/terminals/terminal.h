@@ -11,7 +11,8 @@ namespace hst::terminals {
 // One simulated trader: an account, its orders, and the successive connections that carry them.
 class Terminal {
  public:
-  Terminal(ShardContext& context, const TerminalIdentity& identity, TerminalSocket& socket);
+  // `socket` is null if the terminal uses an edge.
+  Terminal(ShardContext& context, const TerminalIdentity& identity, TerminalSocket* socket);
   Terminal(const Terminal&) = delete;
   Terminal& operator=(const Terminal&) = delete;
 
@@ -31,14 +32,14 @@ class Terminal {
   const TerminalIdentity& get_identity() const { return identity_; }
   // The index within the class.
   std::uint32_t get_rank() const { return identity_.index - class_.first_terminal_index; }
-  TerminalSocket& get_socket() const { return socket_; }
+  TerminalSocket& get_socket() const { return *socket_; }
   bool is_logon_pending() const;
   bool is_finished() const { return std::holds_alternative<Ended>(state_) && closed_connections_.empty(); }
 
  private:
   struct NotStarted {};
   struct Handshaking {
-    std::unique_ptr<Connector> connector;
+    std::unique_ptr<Transport> transport;
     TimePoint logon_begin_time;
   };
   struct Online {
@@ -73,7 +74,7 @@ class Terminal {
   TerminalIdentity identity_;
   const scenario::TerminalClass& class_;
   report::ClassResult& result_;
-  TerminalSocket& socket_;
+  TerminalSocket* socket_;
   std::variant<NotStarted, Handshaking, Online, Reconnecting, HandshakeQueued, Ended> state_;
   OrderQueue queue_;  // Orders that wait for a connection or for send capacity. Their bytes do not exist yet.
   std::uint64_t next_sequence_ = 0;

@@ -128,6 +128,14 @@ TEST_F(FaultScenarioTest, ControllerFailures) {
   expect_reduced_pass("controller_failures", {{"order_rate = 4000", "order_rate = 400"}});
 }
 
+TEST_F(FaultScenarioTest, EdgeFailures) {
+  expect_reduced_pass("edge_failures", {{"count = 600, order_rate = 6000, report_rate = 1000",
+                                         "count = 150, order_rate = 900, report_rate = 150"},
+                                        {"rate = 200", "rate = 50"},
+                                        {"established = 600", "established = 150"},
+                                        {"min = 900", "min = 200"}});
+}
+
 TEST_F(FaultScenarioTest, DrainOfANodeThatIsCutFromTheControllerWaitsAndOrdersDoNot) {
   expect_pass(R"(duration = "5s"
 gateway_count = 4

@@ -7,19 +7,21 @@
 
 namespace hst::runner {
 
-// The controller processes of one host, and their share of the events.
-class ControllerGroup {
+// The controllers and edges of one host, and their share of the events.
+class ServiceGroup {
  public:
-  explicit ControllerGroup(const RunContext& context) : context_(context) {}
+  explicit ServiceGroup(const RunContext& context) : context_(context) {}
 
   // Starts those that no event before `elapsed_time` has left killed.
-  void start_controllers(Duration elapsed_time);
+  void start_services(Duration elapsed_time);
   bool are_all_ready() const;
   // Schedules the events from `elapsed_time` on.
   void schedule_events(TimePoint start_time, Duration elapsed_time);
 
  private:
-  void start_controller(std::size_t index);
+  // Each `index` is that of a service in the Scenario.
+  bool is_controller(std::size_t index) const { return index < context_.config.scenario.controller_count; }
+  void start_service(std::size_t index);
   void apply_fault(std::size_t index, const scenario::Action& action);
   const std::filesystem::path& get_data_directory(std::size_t index) const;
   // Of the data directory at the scenario's start.
