@@ -37,7 +37,7 @@ configure_file(hst-server.pc.in hst-server.pc @ONLY)
 install(FILES ${CMAKE_CURRENT_BINARY_DIR}/hst-server.pc DESTINATION ${CMAKE_INSTALL_LIBDIR}/pkgconfig)
 
 install(TARGETS hst_program)
-install(FILES hst-controller@.service hst-node@.service DESTINATION lib/systemd/system)
+install(FILES hst-controller@.service hst-edge@.service hst-node@.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME hst.conf)
 install(FILES cluster.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/hst)
 install(DIRECTORY ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/hst)

@@ -104,10 +104,11 @@ test_debian_package() {
 
   install -D -t root/etc/hst root/usr/share/hst/cluster.toml
   hst init --directory root/etc/hst
-  for unit in hst-node@ hst-controller@; do
+  for unit in hst-node@ hst-controller@ hst-edge@; do
     sed "s|^ExecStart=|&$PWD/root/usr/bin/|" "root/usr/lib/systemd/system/$unit.service" >"$unit.service"
   done
-  systemd-analyze verify --recursive-errors=no ./hst-node@gateway-0.service ./hst-controller@controller-0.service
+  systemd-analyze verify --recursive-errors=no ./hst-node@gateway-0.service ./hst-controller@controller-0.service \
+    ./hst-edge@edge-0.service
 }
 
 test_fetch_content() {
