@@ -40,6 +40,8 @@ Real processes ran alternately with 2217f52b on a host with a load average of 33
 
 ## On 42 machines, the price was wrong
 
+[handoff-delay-causes](handoff-delay-causes.md) later measured the causes, and changed the price.
+
 Two alternating runs each of the wide lossy drain had these p99 handoff delays: 300 and 171 ms with the paced drain and the old budget, and **499 and 283 ms** with this one, despite 22% fewer datagrams.
 The plain UDP round trip there was 2.5 ms at p50 and 25 to 45 ms at p99, because of other tenants and not of our rate. Pricing that excess removed copies that would have helped.
 
