@@ -124,12 +124,7 @@ RetransmissionTimeout SegmentSender::get_timeout() const {
 
 void SegmentSender::restart_probe_timer(TimePoint now) {
   silence_start_time_ = std::min(silence_start_time_, now);
-  RetransmissionTimeout timeout = get_timeout();
-  // Where a copy is worth its packet, loss explains a late answer more often than jitter does.
-  if (timeout_count_ == 0 && recovery_.get_loss_estimator().get_rate() >= kHeavyLossRate &&
-      get_budget(local_queue_delay_ + peer_queue_delay_).get_copy_count() > 0)
-    timeout.rtt_deviation /= 4;
-  probe_deadline_ = now + timeout.get_interval(now - silence_start_time_);
+  probe_deadline_ = now + get_timeout().get_interval(now - silence_start_time_);
 }
 
 // One timer recovers a lost last packet, a lost ACK and a lost window update.
