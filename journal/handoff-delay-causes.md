@@ -45,7 +45,7 @@ Change 1 lets a queue near saturation look empty. The committed rule is the lowe
 to 5 ms of jitter, although a retransmission took 40. Changes 4 and 5 make `CommitsNeedNoRetransmissionWhilePeerLinksBatch` pass again, with about 35 instead of 144 ms. A link's FEC without the budget's price overflowed a queue in `CongestionEndsAfterABurstOfLoss`.
 
 Cluster 2 had plain round trips of 40 to 95 ms at p99, and could not separate the variants: 482, 203 and 1,132 without changes, 905, 310 and 291 with 1 to 3, 201, 143 and 314 with 4 too, and 583, 293 and 148 with all.
-Five of its twelve reports lacked one host's results or had a log copy that timed out, and a sixth was invalid for generator lag.
+Six of its twelve reports lacked one host's results or had a log copy that timed out, and a seventh was invalid for generator lag. In cluster 1, the run with 159 also lacked one host's results.
 
 ## Result
 
@@ -54,7 +54,7 @@ Five of its twelve reports lacked one host's results or had a log copy that time
 | Cluster 3: p99 delay | 128, 191, 152 | 97, 96, 93 | 60 |
 | Its p99 duration. The new build also has the nodes' pre-shared keys, which probably explain most of this | 1,049, 1,158, 768 | 398, 449, 472 | 600 |
 | Its p99 of the other orders during the drain | 101, 134, 101 | 126, 88, 80 | |
-| `unpaced_drain` for 8 s on 32 idle cores, with the prototype | 457, 296, 211 | 106, 82, 84 | 50 |
+| `unpaced_drain` for 8 s on 32 idle cores, with the prototype | 457 (invalid: generator lag), 296, 211 | 106, 82, 84 | 50 |
 | `hst_load slow_machine`: p99 delay, duration | 2,879, 3,872 | 1,941, 2,864 | |
 | `hst_load recovery --cpu-spread 0 --network-cost 0.000092 --fault 3`, 8 seeds: goodput, recovery | 86%, 0.5 s | 84%, 0.3 s | 90%, 1 s |
 
@@ -65,8 +65,13 @@ Without an alternating baseline, the committed code had 37, 32 and 32 in `venue`
 - **Ordinary orders.** In `venue` and on 42 machines, an order in a handoff is now about as slow as any other. What remains is mostly the commit at 30% loss on machines that wait for a core.
 - **`unpaced_drain` saturates 32 cores, and sometimes its terminal processes.** The committed code had 101, 977 and 663 on one machine, and 109, 80 and 111 on another. The two slow runs had a generator lag above 250 ms, which makes them invalid.
   The earlier price has the same mode (348, 97, 72, with lags up to 98 ms), so it is not new. Nothing slows a drain after its 2 s of postponement.
-- **Datagrams at 30% loss** remain 9.3 for an order in `hst_load venue`: 3.6 on peer links, 2.9 copies to and from terminals, 1.9 originals and 0.9 others. Every copy that we removed lengthened the p99.
+- **Datagrams at 30% loss** remain 9.3 for an order in `hst_load venue`: 3.6 on peer links, 2.9 copies to and from terminals, 1.9 originals and 0.9 others.
   A handoff's control takes 25 on the client's link, after the client's relayed vote lost its copies (13.4 votes instead of 16.5). We did not count a whole handoff again. Reaching 40 needs shared link packets and commits for several handoffs.
+
+## Open
+
+`chained_bulk` and `paused_source_replicated` passed once on idle cores. `lossy_drain` failed once there, although its drain took 8.1 s, its p99 duration was 180 ms and its p99 delay 18 ms. That run's other fields were not kept.
+We suspect `traces.overtaken_votes`, which needs a slow peer link and was zero in one run of 2217f52b too, but have not confirmed it. At a load average above 100, all three failed or timed out, and `paused_source` passed.
 
 ## Rejected
 
