@@ -69,7 +69,7 @@ def run_scenario(options: argparse.Namespace, transport: str) -> None:
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("--program", default="build/release/hst")
-    parser.add_argument("--count", type=int, default=20_000, help="connections")
+    parser.add_argument("--count", type=int, default=19_900, help="connections")
     parser.add_argument("--rate", type=int, default=25_000, help="orders per second")
     parser.add_argument("--repeats", type=int, default=3)
     parser.add_argument("--transports", nargs="+", default=["edge", "udp"])

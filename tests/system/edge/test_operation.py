@@ -26,9 +26,8 @@ class OperationTest(EdgeTestCase):
         issuer = "-CA credentials/authority.pem -CAkey credentials/authority.key" if is_trusted else ""
         self.create_certificate(account, "-newkey", "ed25519", *issuer.split())
         context = self.create_context()
-        context.load_cert_chain(
-            *(self.cluster.directory / f"{account}.{suffix}" for suffix in ("pem", "key"))
-        )
+        certificate_file = self.cluster.directory / f"{account}.pem"
+        context.load_cert_chain(certificate_file, certificate_file.with_suffix(".key"))
         return self.connect(PLAIN_PORT, context)
 
     def check_plain_echo(self, terminal: RawTerminal) -> None:
