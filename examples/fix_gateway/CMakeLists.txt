@@ -8,7 +8,7 @@ endif()
 find_package(fmt REQUIRED)
 find_library(QUICKFIX_LIBRARY quickfix REQUIRED)
 
-add_library(fix_session STATIC message.cpp session.cpp)
+add_library(fix_session STATIC message.cpp message_store.cpp session.cpp)
 target_link_libraries(fix_session PUBLIC fmt::fmt hst::server)
 
 add_executable(fix_gateway gateway.cpp)
@@ -16,5 +16,6 @@ target_link_libraries(fix_gateway PRIVATE fix_session)
 
 add_executable(fix_initiator initiator.cpp)
 target_link_libraries(fix_initiator PRIVATE ${QUICKFIX_LIBRARY})
+target_compile_definitions(fix_initiator PRIVATE HAVE_SSL=1)
 # The headers of QuickFIX 1.15 have dynamic exception specifications, which C++17 removed.
 set_target_properties(fix_initiator PROPERTIES CXX_STANDARD 14)

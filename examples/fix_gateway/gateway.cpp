@@ -19,12 +19,22 @@ class Gateway final : public hst::Application {
   explicit Gateway(hst::Runtime& runtime) {
     if (const auto value = runtime.get_settings().find("move_after_each_order"))
       moves_after_each_order_ = value->as_bool();
+    if (const auto value = runtime.get_settings().find("keep_sequence_numbers"))
+      keeps_sequence_numbers_ = value->as_bool();
   }
 
-  hst::ApplicationProtocol get_protocol() const override { return {.name = "FIX.4.4", .state_version = 1}; }
+  hst::ApplicationProtocol get_protocol() const override {
+    return {.name = "FIX.4.4", .state_version = 1, .has_accounts = keeps_sequence_numbers_};
+  }
   std::unique_ptr<hst::Session> create_session(const hst::Logon&) override { return make_session({}); }
   std::unique_ptr<hst::Session> restore_session(const hst::SavedSession& saved) override {
     return make_session(Session::decode_state(saved.state));
+  }
+  std::unique_ptr<hst::Account> create_account(const std::string&) override {
+    return std::make_unique<MessageStore>();
+  }
+  std::unique_ptr<hst::Account> restore_account(const hst::SavedAccount& saved) override {
+    return std::make_unique<MessageStore>(saved.state);
   }
 
   void handle_accepted_order(hst::SessionId id) const {
@@ -45,6 +55,7 @@ class Gateway final : public hst::Application {
   }
 
   bool moves_after_each_order_ = false;
+  bool keeps_sequence_numbers_ = false;
 };
 
 // Runs a FIX session on an HST connection.
@@ -62,11 +73,14 @@ class GatewaySession final : public hst::Session {
   }
 
   std::size_t handle_input(hst::ByteView input) override {
+    MessageStore* store = find_store();
+    context_.history = store != nullptr ? &store->get_history() : nullptr;
+    if (store != nullptr && session_.is_awaiting_logon()) store->end_other_sessions(get_connection_id());
     const std::optional<Response> response = session_.handle_input(hst::to_text(input), context_);
     if (!response) return 0;
     if (!response->is_order_accepted) replace_record({});  // A Logon may contain a password.
     restart_silence_timer(kTestRequestTimer);
-    if (!response->reply.empty()) send_message(response->reply);
+    send_message(response->reply, response->is_order_accepted);
     if (!response->error.empty()) {
       close({hst::ReasonCode::kProtocolViolation, response->error});
     } else if (session_.is_logged_out()) {
@@ -102,7 +116,16 @@ class GatewaySession final : public hst::Session {
     if (interval.count() > 0) set_timer(key, std::max(interval + interval / 5, min_delay));
   }
 
-  void send_message(std::string_view message) {
+  MessageStore* find_store() const {
+    return has_account_state() ? &get_account_state<MessageStore>() : nullptr;
+  }
+
+  // Also stores the sequence numbers, even if `message` is empty.
+  void send_message(std::string_view message, bool is_report = false) {
+    if (MessageStore* store = find_store())
+      store->advance_numbers(session_.get_next_incoming_number(), session_.get_next_outgoing_number(),
+                             is_report ? message : "");
+    if (message.empty()) return;
     write(message);
     if (const std::chrono::seconds interval = session_.get_heartbeat_interval(); interval.count() > 0) {
       set_timer(kHeartbeatTimer, interval);

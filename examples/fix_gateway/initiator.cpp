@@ -1,7 +1,8 @@
-// A trader on the unmodified QuickFIX library. It uses TCP and has no HST code. It sends orders until SIGINT
-// or SIGTERM, and then logs out.
+// A trader on the unmodified QuickFIX library. It uses TCP, or TLS with a ClientCertificateFile, and has no
+// HST code. It sends orders until SIGINT or SIGTERM, and then logs out.
 #include <quickfix/Application.h>
 #include <quickfix/FileLog.h>
+#include <quickfix/SSLSocketInitiator.h>
 #include <quickfix/Session.h>
 #include <quickfix/SocketInitiator.h>
 #include <quickfix/fix44/NewOrderSingle.h>
@@ -55,6 +56,7 @@ class Trader : public FIX::NullApplication {
   std::string gateway_name_;
 };
 
+template <typename Initiator>
 void trade_until_signal(const FIX::SessionSettings& settings) {
   sigset_t signals;
   sigemptyset(&signals);
@@ -65,7 +67,7 @@ void trade_until_signal(const FIX::SessionSettings& settings) {
   Trader trader;
   FIX::MemoryStoreFactory store_factory;
   FIX::FileLogFactory log_factory{settings};
-  FIX::SocketInitiator initiator{trader, store_factory, settings, log_factory};
+  Initiator initiator{trader, store_factory, settings, log_factory};
   const FIX::SessionID session = *initiator.getSessions().begin();
   initiator.start();
   while (sigtimedwait(&signals, nullptr, &kOrderInterval) < 0) trader.send_order(session);
@@ -81,7 +83,12 @@ int main(int argument_count, char** arguments) {
     return 2;
   }
   try {
-    trade_until_signal(FIX::SessionSettings{arguments[1]});
+    const FIX::SessionSettings settings{arguments[1]};
+    if (settings.get().has(FIX::CLIENT_CERT_FILE)) {
+      trade_until_signal<FIX::SSLSocketInitiator>(settings);
+    } else {
+      trade_until_signal<FIX::SocketInitiator>(settings);
+    }
   } catch (const std::exception& error) {
     std::cerr << "fix_initiator: " << error.what() << '\n';
     return 1;

@@ -60,6 +60,10 @@ Session Session::decode_state(hst::ByteView state) {
 std::optional<Response> Session::handle_input(std::string_view input, const ReportContext& context) {
   if (input.empty()) return std::nullopt;
   if (is_logged_out()) return Response{.error = "the stream continues after a Logout"};
+  if (is_awaiting_logon() && context.history != nullptr) {
+    next_incoming_number_ = context.history->next_incoming_number;
+    next_outgoing_number_ = context.history->next_outgoing_number;
+  }
   try {
     std::string_view remainder = input;
     const std::optional<Message> message = take_message(remainder);
@@ -82,44 +86,60 @@ Response Session::handle_message(const Message& message, const ReportContext& co
   if (phase_ == Phase::kAwaitingLogon && type != kLogon)
     throw ProtocolError("the first message must be a Logon");
   const std::uint32_t number = message.get_integer(Tag::kMsgSeqNum);
+  if (is_awaiting_logon() && message.has_flag(Tag::kResetSeqNumFlag)) {
+    if (number != 1) throw ProtocolError(fmt::format("expected MsgSeqNum=1, found {}", number));
+    next_incoming_number_ = next_outgoing_number_ = 1;
+  }
   // In reset mode, the message's own number is ignored.
   if (type == kSequenceReset && !message.has_flag(Tag::kGapFillFlag))
     return {.reply = handle_sequence_reset(message)};
   if (number == next_incoming_number_) return handle_next_message(message, context);
-  // A gap before the Logon is fatal: the client would resend orders that an earlier session has placed.
+  // Without a history, a gap before the Logon is fatal: the client would resend orders that an earlier
+  // session has placed.
+  if (is_awaiting_logon() && context.history != nullptr && number > next_incoming_number_) {
+    const std::string reply = handle_logon(message);
+    return {.reply = reply + handle_gap(message, context)};
+  }
   if (phase_ == Phase::kLoggedOn) {
-    if (number > next_incoming_number_) return {.reply = handle_gap(message)};
+    if (number > next_incoming_number_) return {.reply = handle_gap(message, context)};
     if (message.has_flag(Tag::kPossDupFlag)) return {};
   }
   throw ProtocolError(fmt::format("expected MsgSeqNum={}, found {}", next_incoming_number_, number));
 }
 
 // Messages beyond a gap are not queued, because the ResendRequest has no upper limit and covers them too.
-std::string Session::handle_gap(const Message& message) {
+std::string Session::handle_gap(const Message& message, const ReportContext& context) {
   const std::string& type = message.get_text(Tag::kMsgType);
   // The client would replace these two with a gap fill.
   if (type == kLogout)
     return create_logout(
         fmt::format("messages from MsgSeqNum={} on were not processed", next_incoming_number_));
-  std::string reply = type == kResendRequest ? handle_resend_request(message) : "";
-  if (next_incoming_number_ == requested_number_) return reply;
+  std::string reply = type == kResendRequest ? handle_resend_request(message, context) : "";
+  if (is_logged_out() || next_incoming_number_ == requested_number_) return reply;
   requested_number_ = next_incoming_number_;
   return reply + create_reply(kResendRequest, {{Tag::kBeginSeqNo, std::to_string(next_incoming_number_)},
                                                {Tag::kEndSeqNo, "0"}});
 }
 
-// HST delivers every earlier message before this reply, so one gap fill replaces them all.
-std::string Session::handle_resend_request(const Message& request) try {
+// HST delivers this connection's earlier messages before the reply, so only a history has any to repeat.
+std::string Session::handle_resend_request(const Message& request, const ReportContext& context) try {
   const std::uint32_t first_number = request.get_integer(Tag::kBeginSeqNo);
   std::uint32_t last_number = request.get_integer(Tag::kEndSeqNo);
   if (last_number == 0 || last_number >= next_outgoing_number_) last_number = next_outgoing_number_ - 1;
   if (first_number == 0 || first_number > last_number)
     throw ProtocolError(fmt::format("BeginSeqNo={} is not between 1 and {}", first_number, last_number));
-  return format_message(kSequenceReset, first_number,
-                        {{Tag::kPossDupFlag, "Y"},
-                         {Tag::kOrigSendingTime, format_current_time()},
-                         {Tag::kGapFillFlag, "Y"},
-                         {Tag::kNewSeqNo, std::to_string(last_number + 1)}});
+  if (context.history == nullptr) return format_gap_fill(first_number, last_number + 1);
+  if (first_number <= context.history->last_evicted_number)
+    return create_logout(
+        fmt::format("reports up to MsgSeqNum={} are no longer stored", context.history->last_evicted_number));
+  std::string reply;
+  std::uint32_t next_number = first_number;
+  for (const auto& [number, report] : context.history->reports) {
+    if (number < first_number || number > last_number) continue;
+    reply += format_gap_fill(next_number, number) + format_repeated_report(report);
+    next_number = number + 1;
+  }
+  return reply + format_gap_fill(next_number, last_number + 1);
 } catch (const ProtocolError& error) {
   return create_reject(request, error.what());
 }
@@ -141,7 +161,7 @@ Response Session::handle_next_message(const Message& message, const ReportContex
   ++next_incoming_number_;
   if (phase_ == Phase::kAwaitingLogon) return {.reply = handle_logon(message)};
   const std::string& type = message.get_text(Tag::kMsgType);
-  if (type == kResendRequest) return {.reply = handle_resend_request(message)};
+  if (type == kResendRequest) return {.reply = handle_resend_request(message, context)};
   if (type == kSequenceReset) return {.reply = handle_sequence_reset(message)};
   if (type == kNewOrderSingle) return handle_order(message, context);
   if (type == kHeartbeat || type == kReject) return {};
@@ -200,6 +220,24 @@ std::string Session::create_logout(const std::string& text) {
 
 std::string Session::create_reply(const std::string& type, const std::vector<Field>& fields) {
   return format_message(type, next_outgoing_number_++, fields);
+}
+
+std::string Session::format_gap_fill(std::uint32_t first_number, std::uint32_t next_number) const {
+  if (first_number == next_number) return {};
+  return format_message(kSequenceReset, first_number,
+                        {{Tag::kPossDupFlag, "Y"},
+                         {Tag::kOrigSendingTime, format_current_time()},
+                         {Tag::kGapFillFlag, "Y"},
+                         {Tag::kNewSeqNo, std::to_string(next_number)}});
+}
+
+std::string Session::format_repeated_report(std::string_view report) const {
+  const Message message = take_message(report).value();
+  std::vector<Field> fields{{Tag::kPossDupFlag, "Y"},
+                            {Tag::kOrigSendingTime, message.get_text(Tag::kSendingTime)}};
+  fields.insert(fields.end(), std::ranges::find(message.fields, Tag::kOrderId, &Field::tag),
+                message.fields.end());
+  return format_message(kExecutionReport, message.get_integer(Tag::kMsgSeqNum), fields);
 }
 
 std::string Session::format_message(const std::string& type, std::uint32_t number,

@@ -5,14 +5,16 @@
 #include <chrono>
 
 #include "message.h"
+#include "message_store.h"
 
 namespace fix {
 
-// The values of an execution report that come from outside the FIX session.
+// The values that come from outside the FIX session.
 struct ReportContext {
   std::string gateway_name;  // The report's Text.
   std::string account;
-  std::string order_id_prefix;  // Unique among all sessions.
+  std::string order_id_prefix;              // Unique among all sessions.
+  const SessionHistory* history = nullptr;  // Without it, a session lasts as long as its HST connection.
 };
 
 struct Response {
@@ -23,7 +25,7 @@ struct Response {
   std::string error;
 };
 
-// The acceptor's side of one FIX session, without I/O. A session lasts as long as its HST connection.
+// The acceptor's side of one FIX session, without I/O.
 class Session {
  public:
   hst::Bytes encode_state() const;
@@ -36,6 +38,9 @@ class Session {
   std::string create_test_request();
   std::string create_logout(const std::string& text);
 
+  bool is_awaiting_logon() const { return phase_ == Phase::kAwaitingLogon; }
+  std::uint32_t get_next_incoming_number() const { return next_incoming_number_; }
+  std::uint32_t get_next_outgoing_number() const { return next_outgoing_number_; }
   bool is_logged_out() const { return phase_ == Phase::kLoggedOut; }
   // Zero if no heartbeats are to be sent.
   std::chrono::seconds get_heartbeat_interval() const {
@@ -47,8 +52,8 @@ class Session {
 
   Response handle_message(const Message& message, const ReportContext& context);
   Response handle_next_message(const Message& message, const ReportContext& context);
-  std::string handle_gap(const Message& message);
-  std::string handle_resend_request(const Message& request);
+  std::string handle_gap(const Message& message, const ReportContext& context);
+  std::string handle_resend_request(const Message& request, const ReportContext& context);
   std::string handle_sequence_reset(const Message& reset);
   std::string handle_logon(const Message& logon);
   Response handle_order(const Message& order, const ReportContext& context);
@@ -56,6 +61,8 @@ class Session {
   std::string create_reject(const Message& message, const std::string& text);
   std::string create_reply(const std::string& type, const std::vector<Field>& fields);
 
+  std::string format_gap_fill(std::uint32_t first_number, std::uint32_t next_number) const;
+  std::string format_repeated_report(std::string_view report) const;
   std::string format_message(const std::string& type, std::uint32_t number,
                              const std::vector<Field>& fields) const;
 

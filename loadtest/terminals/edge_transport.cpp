@@ -6,7 +6,7 @@ namespace hst::terminals {
 namespace {
 
 constexpr std::size_t kMaxUnsavedSize = std::size_t{16} << 20;
-constexpr Duration kEdgeAckDelay = std::chrono::milliseconds{100};
+constexpr Duration kEdgeAckDelay = std::chrono::seconds{1};
 // After a failure at every edge.
 constexpr Duration kEdgeRetryDelay = std::chrono::milliseconds{200};
 // The edge hides each failure of a gateway.
@@ -163,7 +163,7 @@ void EdgeTransport::handle_message(const edge::Message& message) {
 void EdgeTransport::handle_accept(const edge::AcceptMessage& accept) {
   const bool is_resume = token_.has_value();
   token_ = context_.edges->sealer.open_token(accept.resume_token);
-  if (!token_) throw_invalid_input(R"(transport = "edge" needs a replica_count above 1)");
+  if (!token_) throw_invalid_input("the edge has sent no valid resume token");
   failure_count_ = 0;
   if (is_resume) {
     if (!is_aborted_) queue_event(FinalOffsetResolved{});

@@ -79,6 +79,10 @@ std::optional<Reason> ClientHandshake::get_failure() const {
   if (!timeout_.has_expired(context_.now)) return std::nullopt;
   if (is_deferred_)
     return Reason(ReasonCode::kOverloaded, fmt::format("{} is overloaded", to_string(address_)));
+  if (!resume_point_ && !profile_.is_peer_link && cookie_ == MacField{} &&
+      stream_.get_identity().received_size == 0)
+    return fmt::format("{} sent no packet within liveness_timeout: it is down, or UDP is blocked",
+                       to_string(address_));
   return fmt::format(
       "{} did not complete the handshake {}", to_string(address_),
       resume_point_ || profile_.max_answered_flight_count ? "in time" : "within liveness_timeout");

@@ -46,7 +46,7 @@ class QuickFixTest : public testing::Test {
     cluster.start_cluster(0.3);
   }
 
-  RunningProgram start_initiator() const {
+  RunningProgram start_initiator(const std::string& reset_settings = "ResetOnLogon=Y") const {
     // QuickFIX logs out at EndTime each day, so that is moved to the time of day farthest from now.
     const std::string end_time =
         fmt::format("{:%T}", fmt::gmtime(std::chrono::system_clock::now() + std::chrono::hours{12}));
@@ -54,6 +54,7 @@ class QuickFixTest : public testing::Test {
         fmt::format("{:%T}", fmt::gmtime(std::chrono::system_clock::now() - std::chrono::hours{1}));
     const std::string settings = absl::StrReplaceAll(read_file(FIX_EXAMPLE_DIRECTORY "/initiator.cfg"),
                                                      {{"9878", std::to_string(bridge_address.port)},
+                                                      {"ResetOnLogon=Y", reset_settings},
                                                       {"build/fix", directory.get_path().string()},
                                                       {"StartTime=00:00:00", "StartTime=" + start_time},
                                                       {"EndTime=00:00:00", "EndTime=" + end_time}});
@@ -164,6 +165,52 @@ TEST_P(QuickFixCrashTest, GatewayCrashYieldsFinalOffsetAndFailsTheChecker) {
   const auto is_logon = [](const std::string& message) { return get_field(message, kMsgTypeTag) == "A"; };
   ASSERT_TRUE(wait_until([&] { return std::ranges::count_if(read_message_log(), is_logon) >= 4; }));
   EXPECT_THAT(find_violations(stop_initiator(initiator)), testing::Contains(HasSubstr("one Logon")));
+}
+
+TEST_F(QuickFixTest, PlainModeContinuesTheSequenceNumbersAfterEdgeFailures) {
+  cluster.replace_setting("keep_sequence_numbers = false", "keep_sequence_numbers = true");
+  cluster.replace_setting("[[controllers]]",
+                          fmt::format(R"([[edges]]
+name = "edge-0"
+address = "{}"
+plain_listen_address = "{}"
+client_authority_file = "trader.pem"
+[[controllers]])",
+                                      to_string(cluster.reserve_address()), to_string(bridge_address)));
+  const std::string path = directory.get_path();
+  RunningProgram openssl{{"req", "-x509", "-config", "/dev/null", "-noenc", "-newkey", "rsa:2048", "-subj",
+                          "/CN=alice", "-keyout", path + "/trader.key", "-out", path + "/trader.pem"},
+                         "",
+                         "openssl"};
+  ASSERT_EQ(openssl.wait_for_result().exit_status, 0);
+  ASSERT_EQ(run_program({"init", "--directory", path}).exit_status, 0);
+  start_ring_at_thirty_percent_loss();
+  const auto start_edge = [&] {
+    cluster.start_process("edge-0", {"edge", "--cluster", config.path, "--name", "edge-0"});
+  };
+  start_edge();
+  RunningProgram initiator = start_initiator(
+      fmt::format("ClientCertificateFile={0}/trader.pem\nClientCertificateKeyFile={0}/trader.key\n"
+                  "CertificationAuthoritiesFile={0}/credentials/edges/authority.pem",
+                  path));
+  for (int index = 0; index < 3; ++index) {
+    wait_for_new_report();
+    cluster.kill_process("edge-0");
+    start_edge();
+  }
+  wait_for_new_report();
+  const MessageLog log = stop_initiator(initiator);
+  std::set<std::string> order_ids;
+  std::set<std::string> reported_ids;
+  for (const std::string& message : log) {
+    const std::string type = get_field(message, kMsgTypeTag);
+    if (type == "D" || type == "8")
+      (type == "D" ? order_ids : reported_ids).insert(get_field(message, kClOrdIdTag));
+  }
+  EXPECT_EQ(reported_ids, order_ids);
+  EXPECT_EQ(collect_order_ids(split_messages(cluster.run_command({"log", "--raw"}))),
+            std::multiset(order_ids.begin(), order_ids.end()));
+  EXPECT_THAT(log, testing::Contains(testing::ContainsRegex("35=D.*43=Y")));
 }
 
 TEST_F(QuickFixTest, IdleSessionReceivesHeartbeat) {

@@ -168,6 +168,54 @@ TEST(SessionTest, LogonCannotContinueAnEarlierSession) {
               ContainsRegex("35=5.*expected MsgSeqNum=1, found 7"));
 }
 
+// Each call is one message, after which the history is updated as by the gateway.
+class HistoryTest : public testing::Test {
+ protected:
+  HistoryTest() {
+    send_request(make_request("A", 1, "98=0|108=30|"));
+    send_request(make_order(2));
+    session = {};
+  }
+
+  std::string send_request(const std::string& request) {
+    const Response response =
+        session.handle_input(request, {"gateway-1", "alice", "prefix", &history}).value();
+    history.advance_numbers(session.get_next_incoming_number(), session.get_next_outgoing_number(),
+                            response.is_order_accepted ? response.reply : "");
+    return response.reply;
+  }
+
+  SessionHistory history;
+  Session session;
+};
+
+TEST_F(HistoryTest, ReconnectRecoversLostOrdersAndReports) {
+  EXPECT_THAT(send_request(make_request("A", 4, "98=0|108=30|")),
+              ContainsRegex("35=A.34=3.*35=2.34=4.*7=3.16=0"));
+  EXPECT_THAT(send_request(make_request("2", 5, "7=2|16=0|")),
+              ContainsRegex("35=8.34=2.*43=Y.*11=x.*35=4.34=3.*36=5"));
+  EXPECT_EQ(send_request(make_request("D", 2, "43=Y|11=x|55=ACME|54=1|38=1|")), "");
+  EXPECT_THAT(send_request(make_request("D", 3, "43=Y|11=y|55=ACME|54=1|38=1|")),
+              ContainsRegex("35=8.34=5.*11=y"));
+}
+
+TEST_F(HistoryTest, LowerNumberNeedsTheResetFlag) {
+  EXPECT_THAT(send_request(make_request("A", 1, "98=0|108=30|")),
+              ContainsRegex("35=5.*expected MsgSeqNum=3"));
+  session = {};
+  EXPECT_THAT(send_request(make_request("A", 1, "98=0|108=30|141=Y|")), ContainsRegex("35=A.34=1."));
+  EXPECT_TRUE(history.reports.empty());
+}
+
+TEST_F(HistoryTest, EvictedReportIsNotReplacedWithAGapFill) {
+  std::int64_t number = 3;
+  send_request(make_request("A", number++, "98=0|108=30|"));
+  for (std::size_t index = 0; index < SessionHistory::kMaxReportCount; ++index)
+    send_request(make_order(number++));
+  EXPECT_THAT(send_request(make_request("2", number, "7=2|16=0|")),
+              ContainsRegex("35=5.*MsgSeqNum=2 are no longer"));
+}
+
 TEST(SessionTest, AcceptsNoOrderBeforeLogonOrAfterLogout) {
   Session session;
   EXPECT_THAT(session.handle_input(make_order(1), kContext).value().reply,

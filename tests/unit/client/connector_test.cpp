@@ -217,7 +217,9 @@ TEST_F(ConnectorTest, UnreachableClusterFailsWithinTheRetryAndLivenessTimeouts) 
   add_servers(2);
   servers[0].is_reachable = servers[1].is_reachable = false;
   start_logon();
-  EXPECT_EQ(wait_for_event<Closed>().cause, CloseCause::kHandshakeFailed);
+  const Closed closed = wait_for_event<Closed>();
+  EXPECT_EQ(closed.cause, CloseCause::kHandshakeFailed);
+  EXPECT_THAT(closed.reason, testing::HasSubstr("UDP is blocked"));
   EXPECT_LT(now - kStartTime, options.retry_timeout + EndpointConfig{}.liveness_timeout);
   run_for(10ms);
   EXPECT_TRUE(endpoint.is_quiescent());
