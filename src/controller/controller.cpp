@@ -92,6 +92,7 @@ void Controller::reset_link(ClientLink& link) {
     const ConnectionHandle handle = link.channel.get_handle();
     const bool was_newest = term_->publisher.find_node_link(link.get_node_name()) == &link;
     term_->publisher.remove_link(link);
+    term_->link_keys.remove_link(link);
     if (was_newest) {
       term_->spans.handle_disconnection(link.get_node_name(), timers_.get_time());
       // The process that has ended may have been a clone.
