@@ -3,7 +3,7 @@ import type { SessionMonitor } from "./session-monitor.js";
 import type { GoAway } from "./session-protocol.js";
 
 export const SUBPROTOCOL = "hst.1";
-const ACK_DELAY_MS = 20;
+const ACK_DELAY_MS = 500;
 const CHECKS_PER_TIMEOUT = 8;
 
 /** The part of a WebSocket that browsers and the `ws` package share. */

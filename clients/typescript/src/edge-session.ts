@@ -13,7 +13,7 @@ import { type ConnectionState, type SessionEnd, SessionEndedError, type SessionO
 export class EdgeSession {
   /**
    * The gateway's stream. It ends when the gateway finishes it. After any other end of the session, it returns
-   * the bytes that had arrived, and then fails with a `SessionEndedError`.
+   * the bytes that had arrived, and then fails with a `SessionEndedError`. Cancelling it discards all input.
    */
   readonly readable: ReadableStream<Uint8Array>;
   /** The terminal's stream. Closing it finishes only this direction. */
@@ -24,6 +24,8 @@ export class EdgeSession {
   readonly #monitor: SessionMonitor;
   readonly #driver: SessionDriver;
   #isReadableCancelled = false;
+  // The chunks in the queue of `writable`. Undefined once the application has closed, aborted or misused it.
+  #queuedChunkCount: number | undefined = 0;
 
   private constructor(options: SessionOptions, createSocket: SocketFactory) {
     this.#settings = resolveSettings(options);
@@ -37,17 +39,27 @@ export class EdgeSession {
     this.readable = new ReadableStream(
       {
         pull: (output) => this.#readBytes(output),
-        cancel: () => void (this.#isReadableCancelled = true),
+        cancel: () => this.#discardInput(),
       },
       { highWaterMark: 0 },
     );
-    this.writable = new WritableStream({
-      write: (bytes) => this.#writeBytes(bytes),
-      close: () => {
-        protocol.outgoing.isFinished = true;
-        this.#monitor.notifyChange();
+    this.writable = new WritableStream(
+      {
+        write: (bytes) => this.#writeBytes(bytes),
+        close: () => {
+          protocol.outgoing.isFinished = true;
+          this.#stopCountingChunks();
+        },
+        abort: () => this.#stopCountingChunks(),
       },
-    });
+      {
+        // Only this callback runs when a chunk enters the queue.
+        size: () => {
+          if (this.#queuedChunkCount !== undefined) ++this.#queuedChunkCount;
+          return 1;
+        },
+      },
+    );
   }
 
   /** @internal */
@@ -78,15 +90,32 @@ export class EdgeSession {
   }
 
   /**
-   * Waits for at most `retryTimeoutMs` until the gateway has saved the bytes of all resolved writes, and logs
-   * off. Rejects with a `SessionEndedError` if the gateway may lack some of them.
+   * Waits for at most `retryTimeoutMs` until the gateway has saved all written bytes, and logs off.
+   * Rejects with a `SessionEndedError` if the gateway may lack some of them.
    */
   async close(): Promise<SessionEnd> {
     const { outgoing } = this.#monitor.protocol;
-    await this.#monitor.waitUntil(() => outgoing.unsavedSize === 0, this.#settings.retryTimeoutMs);
+    const isSaved = (): boolean => outgoing.unsavedSize === 0 && !this.#queuedChunkCount;
+    await this.#monitor.waitUntil(isSaved, this.#settings.retryTimeoutMs);
     const end = await this.abort();
-    if (outgoing.unsavedSize > 0) throw new SessionEndedError(end);
+    if (!isSaved()) throw new SessionEndedError(end);
     return end;
+  }
+
+  #stopCountingChunks(): void {
+    this.#queuedChunkCount = undefined;
+    this.#monitor.notifyChange();
+  }
+
+  #discardInput(): void {
+    const { incoming } = this.#monitor.protocol;
+    this.#isReadableCancelled = true;
+    this.#monitor.addListener(() => {
+      if (incoming.unreadSize === 0) return;
+      incoming.readBytes();
+      this.#monitor.notifyChange();
+    });
+    this.#monitor.notifyChange();
   }
 
   async #readBytes(output: ReadableStreamDefaultController<Uint8Array>): Promise<void> {
@@ -104,9 +133,13 @@ export class EdgeSession {
   }
 
   async #writeBytes(bytes: Uint8Array): Promise<void> {
-    if (!(bytes instanceof Uint8Array)) throw new TypeError(`a chunk is a ${typeof bytes}, not a Uint8Array`);
+    if (!(bytes instanceof Uint8Array)) {
+      this.#stopCountingChunks();
+      throw new TypeError(`a chunk is a ${typeof bytes}, not a Uint8Array`);
+    }
     const { protocol } = this.#monitor;
-    if (protocol.end) throw new SessionEndedError(protocol.end);
+    if (protocol.end || protocol.isClosing) throw new SessionEndedError(await this.closed);
+    if (this.#queuedChunkCount !== undefined) --this.#queuedChunkCount;
     protocol.outgoing.writeBytes(bytes, readClocks());
     this.#monitor.notifyChange();
     await this.#monitor.waitUntil(() => protocol.outgoing.unsavedSize < this.#settings.bufferSize);

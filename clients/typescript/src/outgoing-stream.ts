@@ -13,6 +13,7 @@ export class OutgoingStream {
   readonly #unsavedBytes = new ByteQueue();
   readonly #writeTimes: { endOffset: number; time: Timestamp }[] = [];
   #isFinishSent = false;
+  #wasFinishEverSent = false;
 
   get savedOffset(): number {
     return this.#unsavedBytes.beginOffset;
@@ -20,6 +21,11 @@ export class OutgoingStream {
 
   get unsavedSize(): number {
     return this.#unsavedBytes.size;
+  }
+
+  /** Whether FINISH has been sent on any connection, and every byte is saved. */
+  get isDelivered(): boolean {
+    return this.#wasFinishEverSent && this.unsavedSize === 0;
   }
 
   writeBytes(bytes: Uint8Array, now: Timestamp): void {
@@ -64,7 +70,7 @@ export class OutgoingStream {
     }
     if (this.isFinished && !this.#isFinishSent && this.sentOffset === this.#unsavedBytes.endOffset) {
       output.push(...frameMessage(MessageType.Finish));
-      this.#isFinishSent = true;
+      this.#isFinishSent = this.#wasFinishEverSent = true;
     }
   }
 }

@@ -30,18 +30,16 @@ export class SessionDriver {
   ) {
     monitor.addListener(() => this.#handleChange());
     this.#startRetryTimer();
-    this.#runConnections().catch((error: unknown) => this.#handleCallbackError(error));
+    this.#runConnections().catch((error: unknown) => monitor.endSession(Code.Unspecified, String(error)));
   }
 
   async #runConnections(): Promise<void> {
-    const { edges, timeoutMs } = this.settings;
+    const { edges } = this.settings;
     const { protocol } = this.monitor;
     const firstIndex = Math.floor(Math.random() * edges.length);
     while (!protocol.end) {
       const url = edges[(firstIndex + this.#connectionIndex) % edges.length] ?? "";
-      const logonToken = await this.#readLogonToken();
-      if (protocol.end) return;
-      const cause = await runConnection(this.createSocket(url), this.monitor, logonToken, timeoutMs);
+      const cause = await this.#runAttempt(url);
       ++this.#connectionIndex;
       if (!protocol.goAway) ++this.#failureCount;
       this.#lastFailure = { ...cause, text: `${url}: ${cause.text}` };
@@ -61,22 +59,29 @@ export class SessionDriver {
     }
   }
 
-  async #readLogonToken(): Promise<Uint8Array> {
-    const { logonToken } = this.settings;
-    const text = typeof logonToken === "string" ? logonToken : await logonToken();
+  /** An exception of the token's source counts as a failed connection, so the session retries. */
+  async #runAttempt(url: string): Promise<GoAway> {
+    const { logonToken, timeoutMs } = this.settings;
+    let text: string;
+    try {
+      text = typeof logonToken === "string" ? logonToken : await logonToken();
+    } catch (error) {
+      return { code: Code.Timeout, retryDelayMs: 0, text: `logonToken has failed: ${String(error)}` };
+    }
+    if (this.monitor.protocol.end) return this.#lastFailure;
     const token = new TextEncoder().encode(text.trim());
     if (token.length > MAX_LOGON_TOKEN_SIZE) {
       throw new RangeError(`the logon token has ${token.length} bytes, more than ${MAX_LOGON_TOKEN_SIZE}`);
     }
-    return token;
+    return runConnection(this.createSocket(url), this.monitor, token, timeoutMs);
   }
 
   #handleChange(): void {
-    const { phase } = this.monitor.protocol;
+    const { phase, isClosing } = this.monitor.protocol;
     if (phase === "deciding" && this.#decidingConnectionIndex !== this.#connectionIndex) {
       this.#decidingConnectionIndex = this.#connectionIndex;
-      this.#decideResume().catch((error: unknown) => this.#handleCallbackError(error));
-    } else if (phase === "open" || phase === "ended") {
+      void this.#decideResume();
+    } else if ((phase === "open" && !isClosing) || phase === "ended") {
       clearTimeout(this.#retryTimer);
       this.#setState(phase === "open" ? "open" : "closed");
     }
@@ -85,9 +90,12 @@ export class SessionDriver {
   async #decideResume(): Promise<void> {
     const { protocol } = this.monitor;
     const connectionIndex = this.#connectionIndex;
-    const shouldResume = await this.settings.shouldResume(
-      protocol.outgoing.createResumeRequest(readClocks()),
-    );
+    let shouldResume = false;
+    try {
+      shouldResume = await this.settings.shouldResume(protocol.outgoing.createResumeRequest(readClocks()));
+    } catch (error) {
+      console.error("shouldResume has failed:", error);
+    }
     if (connectionIndex !== this.#connectionIndex) return;
     protocol.decideResume(shouldResume);
     this.monitor.notifyChange();
@@ -107,9 +115,5 @@ export class SessionDriver {
 
   #endRetries(): void {
     this.monitor.endSession(this.#lastFailure.code, this.#lastFailure.text);
-  }
-
-  #handleCallbackError(error: unknown): void {
-    this.monitor.endSession(Code.Unspecified, String(error));
   }
 }

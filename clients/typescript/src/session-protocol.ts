@@ -44,6 +44,10 @@ export class SessionProtocol {
     return this.phase !== "disconnected" && this.phase !== "ended";
   }
 
+  get isClosing(): boolean {
+    return this.#closeReason !== undefined;
+  }
+
   get wasAccepted(): boolean {
     return this.#resumeToken !== undefined;
   }
@@ -182,7 +186,7 @@ export class SessionProtocol {
     else outgoing.handleAck(body.readInteger(8));
     body.readInteger(8);
     // If the connection fails just before the edge's CLOSE, only the final offset shows the completion.
-    const isDelivered = isFinal && incoming.isFinished && outgoing.isFinished && outgoing.unsavedSize === 0;
+    const isDelivered = isFinal && incoming.isFinished && outgoing.isDelivered;
     this.endSession(code, body.readText(), (flags & CloseFlag.Completed) !== 0 || isDelivered);
   }
 }

@@ -43,7 +43,7 @@ export interface SessionOptions {
   maxResumeAgeMs?: number;
   /**
    * Decides after each reconnect, instead of `maxResumeAgeMs`: true resumes, and false ends the session.
-   * A gateway's failure within `maxResumeAgeMs` causes no reconnect.
+   * A gateway's failure within `maxResumeAgeMs` causes no reconnect. An exception counts as false.
    */
   shouldResume?: (request: ResumeRequest) => boolean | Promise<boolean>;
   /** Called after each change of `state`. */

@@ -13,6 +13,10 @@ hst_add_consumer_test(java_policy_test ${check_policies} tls ${java_command} Sin
 hst_add_consumer_test(typescript_conformance_test ${check_client} websocket -- node ${program_directory}/pipe.js)
 hst_add_consumer_test(typescript_policy_test ${check_policies} websocket node ${program_directory}/single-order.mjs)
 
+set(check_api ${python_command} ${CMAKE_CURRENT_SOURCE_DIR}/check_api.py)
+hst_add_consumer_test(java_api_test ${check_api} tls ${java_command} ApiScenario)
+hst_add_consumer_test(typescript_api_test ${check_api} websocket node ${program_directory}/api-scenario.mjs)
+
 set(check_faults ${python_command} ${CMAKE_CURRENT_SOURCE_DIR}/check_faults.py)
 hst_add_consumer_test(java_fault_test ${check_faults} ${java_command} Pipe)
 hst_add_consumer_test(typescript_fault_test ${check_faults} node ${program_directory}/pipe.js)

@@ -40,9 +40,7 @@ final class EdgeConnection implements AutoCloseable {
     input = tls.getInputStream();
     OutputStream output = tls.getOutputStream();
     monitor.updateState(protocol -> protocol.startLogon(logonToken));
-    Thread writer = new Thread(() -> copyOutput(output), "hst-edge-writer");
-    writer.setDaemon(true);
-    writer.start();
+    DaemonThreads.createThread("hst-edge-writer", () -> copyOutput(output)).start();
   }
 
   /** Waits for at most half of the timeout, and hands the messages that have arrived to the session. */

@@ -138,14 +138,14 @@ public final class EdgeOptions {
 
     /**
      * Decides after each reconnect, instead of {@code maxResumeAge}: true resumes, and false ends the session. A
-     * gateway's failure within {@code maxResumeAge} causes no reconnect.
+     * gateway's failure within {@code maxResumeAge} causes no reconnect. An exception counts as false.
      */
     public Builder resumeHandler(Predicate<ResumeRequest> handler) {
       resumeHandler = Objects.requireNonNull(handler);
       return this;
     }
 
-    /** Sets the listener for changes of the connection's state. */
+    /** Sets the listener for changes of the connection's state. It runs on its own thread, and may use the session. */
     public Builder stateListener(Consumer<ConnectionState> listener) {
       stateListener = Objects.requireNonNull(listener);
       return this;

@@ -31,9 +31,7 @@ public final class EdgeSession implements Closeable {
    */
   public static EdgeSession connect(EdgeOptions options) throws IOException {
     EdgeSession session = new EdgeSession(options);
-    Thread driver = new Thread(new SessionDriver(options, session.monitor), "hst-edge-session");
-    driver.setDaemon(true);
-    driver.start();
+    DaemonThreads.createThread("hst-edge-session", new SessionDriver(options, session.monitor)).start();
     try {
       session.monitor.waitUntil(SessionProtocol::wasAccepted, SessionMonitor.NO_TIMEOUT);
     } catch (InterruptedIOException error) {
@@ -72,7 +70,7 @@ public final class EdgeSession implements Closeable {
 
   /** Logs off without waiting for unsaved bytes, and returns which of them the gateway has. */
   public SessionEnd abort() throws InterruptedIOException {
-    monitor.updateState(protocol -> protocol.requestClose(Messages.CODE_SHUTTING_DOWN, "the terminal has logged off"));
+    requestLogoff();
     if (!monitor.waitUntil(protocol -> false, options.retryTimeout.toNanos())) {
       monitor.updateState(protocol -> protocol.endSession(Messages.CODE_TIMEOUT, "no edge has answered CLOSE"));
     }
@@ -83,14 +81,23 @@ public final class EdgeSession implements Closeable {
    * Waits for at most the retry timeout until the gateway has saved all written bytes, and logs off.
    *
    * @throws SessionEndedException if the gateway may lack some of them
+   * @throws InterruptedIOException if the thread is interrupted; the logoff continues in the background
    */
   @Override
   public void close() throws IOException {
-    monitor.waitUntil(protocol -> protocol.outgoing.getUnsavedSize() == 0, options.retryTimeout.toNanos());
+    try {
+      monitor.waitUntil(protocol -> protocol.outgoing.getUnsavedSize() == 0, options.retryTimeout.toNanos());
+    } finally {
+      requestLogoff();
+    }
     SessionEnd end = abort();
     if (monitor.readState(protocol -> protocol.outgoing.getUnsavedSize() > 0)) {
       throw new SessionEndedException(end);
     }
+  }
+
+  private void requestLogoff() {
+    monitor.updateState(protocol -> protocol.requestClose(Messages.CODE_SHUTTING_DOWN, "the terminal has logged off"));
   }
 
   private final class SessionInput extends InputStream {
@@ -136,7 +143,7 @@ public final class EdgeSession implements Closeable {
       ByteBuffer bytes = ByteBuffer.wrap(source, index, count);
       IOException error =
           monitor.updateStateWhen(
-              protocol -> protocol.outgoing.getUnsavedSize() < options.bufferSize,
+              protocol -> !protocol.isClosing() && protocol.outgoing.getUnsavedSize() < options.bufferSize,
               protocol -> bufferBytes(protocol, bytes));
       if (error != null) {
         throw error;

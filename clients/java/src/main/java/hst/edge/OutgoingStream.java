@@ -15,6 +15,7 @@ final class OutgoingStream {
   private long window;
   private boolean isFinished;
   private boolean isFinishSent;
+  private boolean wasFinishEverSent;
 
   long getSavedOffset() {
     return unsavedBytes.getBeginOffset();
@@ -30,6 +31,11 @@ final class OutgoingStream {
 
   boolean isFinished() {
     return isFinished;
+  }
+
+  /** Returns whether FINISH has been sent on any connection, and every byte is saved. */
+  boolean isDelivered() {
+    return wasFinishEverSent && getUnsavedSize() == 0;
   }
 
   void writeBytes(ByteBuffer source, Timestamp now) {
@@ -87,6 +93,7 @@ final class OutgoingStream {
       return null;
     }
     isFinishSent = true;
+    wasFinishEverSent = true;
     return Messages.createMessage(Messages.FINISH, 0);
   }
 }

@@ -1,7 +1,6 @@
 package hst.edge;
 
 import hst.edge.SessionProtocol.GoAway;
-import hst.edge.SessionProtocol.Phase;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.net.InetSocketAddress;
@@ -22,7 +21,6 @@ final class SessionDriver implements Runnable {
   private int attemptCount;
   private int failureCount;
   private long retryDeadline;
-  private boolean isOpen;
 
   SessionDriver(EdgeOptions options, SessionMonitor monitor) {
     this.options = options;
@@ -53,12 +51,17 @@ final class SessionDriver implements Runnable {
       monitor.updateState(protocol -> protocol.endSession(Messages.CODE_UNSPECIFIED, error.toString()));
     } finally {
       monitor.updateState(protocol -> protocol.endSession(Messages.CODE_UNSPECIFIED, "the thread has failed"));
-      options.stateListener.accept(ConnectionState.CLOSED);
     }
   }
 
-  private byte[] readLogonToken() {
-    byte[] token = options.logonToken.get().strip().getBytes(StandardCharsets.UTF_8);
+  /** An exception of the token's source counts as a failed connection, so the session retries. */
+  private byte[] readLogonToken() throws IOException {
+    byte[] token;
+    try {
+      token = options.logonToken.get().strip().getBytes(StandardCharsets.UTF_8);
+    } catch (RuntimeException error) {
+      throw new IOException("logonToken has failed: " + error, error);
+    }
     if (token.length > Messages.MAX_LOGON_TOKEN_SIZE) {
       throw new IllegalArgumentException(
           "the logon token has " + token.length + " bytes, more than " + Messages.MAX_LOGON_TOKEN_SIZE);
@@ -68,32 +71,33 @@ final class SessionDriver implements Runnable {
 
   private void runConnection(EdgeConnection connection) throws IOException {
     while (monitor.readState(SessionProtocol::isConnected)) {
-      if (!isOpen && System.nanoTime() - retryDeadline >= 0) {
+      if (!monitor.readState(SessionProtocol::isOpen) && System.nanoTime() - retryDeadline >= 0) {
         throw new IOException("the edge has not answered LOGON");
       }
       connection.receiveMessages();
-      if (monitor.readState(SessionProtocol::getPhase) == Phase.DECIDING) {
-        ResumeRequest request =
-            monitor.readState(protocol -> protocol.outgoing.createResumeRequest(Timestamp.readClocks()));
-        boolean shouldResume = options.resumeHandler.test(request);
-        monitor.updateState(protocol -> protocol.decideResume(shouldResume));
+      ResumeRequest request = monitor.readState(protocol -> protocol.takeResumeRequest(Timestamp.readClocks()));
+      if (request != null) {
+        DaemonThreads.createThread("hst-edge-resume-handler", () -> decideResume(request)).start();
       }
-      if (!isOpen && monitor.readState(SessionProtocol::getPhase) == Phase.OPEN) {
-        isOpen = true;
-        options.stateListener.accept(ConnectionState.OPEN);
-      }
+    }
+  }
+
+  /** An exception of the handler declines the resume, and then reaches the uncaught exception handler. */
+  private void decideResume(ResumeRequest request) {
+    try {
+      boolean shouldResume = options.resumeHandler.test(request);
+      monitor.updateState(protocol -> protocol.decideResume(request, shouldResume));
+    } finally {
+      monitor.updateState(protocol -> protocol.decideResume(request, false));
     }
   }
 
   /** Waits until the next attempt is due, or ends the session. */
   private void scheduleRetry(InetSocketAddress edge, GoAway cause) throws InterruptedIOException {
     String reason = "%s:%d: %s".formatted(edge.getHostString(), edge.getPort(), cause.text());
-    monitor.updateState(protocol -> protocol.handleDisconnect(reason));
-    if (isOpen && monitor.readState(SessionProtocol::getEnd) == null) {
-      isOpen = false;
+    if (monitor.updateStateWhen(protocol -> true, protocol -> protocol.handleDisconnect(reason))) {
       attemptCount = 0;
       retryDeadline = System.nanoTime() + options.retryTimeout.toNanos();
-      options.stateListener.accept(ConnectionState.RECONNECTING);
     }
     int roundCount = Math.min(attemptCount++ / options.edges.size(), 10);
     long backoffMillis = Math.min(MIN_BACKOFF_MILLIS << roundCount, MAX_BACKOFF_MILLIS);

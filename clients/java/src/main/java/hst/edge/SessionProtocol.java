@@ -6,9 +6,9 @@ import java.nio.BufferUnderflowException;
 import java.nio.ByteBuffer;
 import java.nio.charset.StandardCharsets;
 
-/** A terminal's side of the edge protocol, without I/O, threads or a clock. */
+/** A terminal's side of the edge protocol, without I/O or a clock. */
 final class SessionProtocol {
-  enum Phase {
+  private enum Phase {
     DISCONNECTED,
     LOGGING_ON,
     DECIDING,
@@ -18,11 +18,12 @@ final class SessionProtocol {
 
   record GoAway(int code, long retryDelayMillis, String text) {}
 
-  private static final long ACK_DELAY_NANOS = 20_000_000;
+  private static final long ACK_DELAY_NANOS = 500_000_000;
 
   final OutgoingStream outgoing = new OutgoingStream();
   final IncomingStream incoming;
   private final EdgeOptions options;
+  private final StateNotifier notifier;
   private final ByteArrayOutputStream output = new ByteArrayOutputStream();
   private Phase phase = Phase.DISCONNECTED;
   private byte[] resumeToken; // Null before the first ACCEPT.
@@ -31,16 +32,18 @@ final class SessionProtocol {
   private int closeCode;
   private String closeText; // Not null once the application has asked for the end.
   private boolean isCloseSent;
+  private ResumeRequest resumeRequest; // Not null once this connection has asked for a decision.
   private GoAway goAway;
   private SessionEnd end;
 
   SessionProtocol(EdgeOptions options) {
     this.options = options;
+    notifier = new StateNotifier(options.stateListener);
     incoming = new IncomingStream(options.bufferSize);
   }
 
-  Phase getPhase() {
-    return phase;
+  boolean isOpen() {
+    return notifier.getState() == ConnectionState.OPEN;
   }
 
   boolean isConnected() {
@@ -62,6 +65,15 @@ final class SessionProtocol {
     return result;
   }
 
+  /** Returns the request for {@link #decideResume} once after the ACCEPT of a resume, and otherwise null. */
+  ResumeRequest takeResumeRequest(Timestamp now) {
+    if (phase != Phase.DECIDING || resumeRequest != null) {
+      return null;
+    }
+    resumeRequest = outgoing.createResumeRequest(now);
+    return resumeRequest;
+  }
+
   /** Returns null before the end. */
   SessionEnd getEnd() {
     return end;
@@ -78,6 +90,7 @@ final class SessionProtocol {
     }
     phase = Phase.LOGGING_ON;
     isCloseSent = false;
+    resumeRequest = null;
     output.reset();
     byte[] token = wasAccepted() ? resumeToken : new byte[0];
     queueMessage(
@@ -93,12 +106,16 @@ final class SessionProtocol {
             .put(token));
   }
 
-  void handleDisconnect(String reason) {
+  /** Returns whether the session was open. */
+  boolean handleDisconnect(String reason) {
+    boolean wasOpen = isOpen();
     if (wasAccepted() && resumeToken.length == 0) {
       endSession(Messages.CODE_NOT_RESUMABLE, reason + ", and the cluster keeps no logs");
     } else if (phase != Phase.ENDED) {
       phase = Phase.DISCONNECTED;
+      notifier.setState(ConnectionState.RECONNECTING);
     }
+    return wasOpen;
   }
 
   void handleMessage(int type, ByteBuffer body) {
@@ -123,16 +140,17 @@ final class SessionProtocol {
     }
   }
 
-  void decideResume(boolean shouldResume) {
-    if (phase != Phase.DECIDING) {
+  /** Ignores the decision for an earlier connection's {@code request}. */
+  void decideResume(ResumeRequest request, boolean shouldResume) {
+    if (phase != Phase.DECIDING || request != resumeRequest) {
       return;
     }
-    phase = Phase.OPEN;
-    if (!shouldResume) {
+    if (shouldResume) {
+      queueMessage(Messages.createMessage(Messages.CONTINUE, 0));
+      openStreams();
+    } else {
       // This is no logoff, so a venue that cancels on disconnect still does.
       requestClose(Messages.CODE_TIMEOUT, "the application has declined to resume");
-    } else if (!isClosing()) {
-      queueMessage(Messages.createMessage(Messages.CONTINUE, 0));
     }
   }
 
@@ -145,6 +163,9 @@ final class SessionProtocol {
       closeCode = code;
       closeText = text;
     }
+    if (phase == Phase.DECIDING) {
+      phase = Phase.OPEN;
+    }
   }
 
   /** Ends the session without an answer from an edge. */
@@ -156,6 +177,7 @@ final class SessionProtocol {
     if (phase != Phase.ENDED) {
       phase = Phase.ENDED;
       end = new SessionEnd(isCompleted, code, text, outgoing.getSavedOffset(), outgoing.getSentOffset());
+      notifier.setState(ConnectionState.CLOSED);
     }
   }
 
@@ -167,6 +189,8 @@ final class SessionProtocol {
       } else {
         queueStreamMessages(now);
       }
+    } else if (phase == Phase.DECIDING && isAckRequested) {
+      queueAck();
     }
     byte[] bytes = output.toByteArray();
     output.reset();
@@ -184,9 +208,20 @@ final class SessionProtocol {
     }
     boolean isDue = ackDeadline != null && (output.size() > 0 || incoming.isAckUrgent() || now - ackDeadline >= 0);
     if (isDue || isAckRequested) {
-      queueMessage(Messages.createMessage(Messages.ACK, 8).putLong(incoming.acknowledgeReadBytes()));
-      isAckRequested = false;
-      ackDeadline = null;
+      queueAck();
+    }
+  }
+
+  private void queueAck() {
+    queueMessage(Messages.createMessage(Messages.ACK, 8).putLong(incoming.acknowledgeReadBytes()));
+    isAckRequested = false;
+    ackDeadline = null;
+  }
+
+  private void openStreams() {
+    phase = Phase.OPEN;
+    if (!isClosing()) {
+      notifier.setState(ConnectionState.OPEN);
     }
   }
 
@@ -219,7 +254,11 @@ final class SessionProtocol {
     }
     outgoing.handleFinalOffset(body.getLong());
     outgoing.setWindow(Integer.toUnsignedLong(body.getInt()));
-    phase = wasAccepted() && !isClosing() ? Phase.DECIDING : Phase.OPEN;
+    if (wasAccepted() && !isClosing()) {
+      phase = Phase.DECIDING;
+    } else {
+      openStreams();
+    }
     resumeToken = Messages.readRest(body);
   }
 
@@ -240,7 +279,7 @@ final class SessionProtocol {
     }
     body.getLong();
     // If the connection fails just before the edge's CLOSE, only the final offset shows the completion.
-    boolean isDelivered = isFinal && incoming.isFinished() && outgoing.isFinished() && outgoing.getUnsavedSize() == 0;
+    boolean isDelivered = isFinal && incoming.isFinished() && outgoing.isDelivered();
     endSession((flags & Messages.FLAG_COMPLETED) != 0 || isDelivered, code, Messages.readText(body));
   }
 }
