@@ -107,9 +107,8 @@ void FramedSession::refuse_logon(const Closed& closed) {
 
 const char* FramedSession::handle_message(const ContinueMessage&) {
   if (phase_ != Phase::kDeciding) return "CONTINUE does not answer the ACCEPT of a resume";
-  if (connector_->resume() != Status::kOk)
+  if (!start_continuation())
     return send_go_away({ReasonCode::kTimeout, "CONTINUE arrived too late"}), nullptr;
-  is_continuing_ = true;
   outage_start_time_ = edge_.get_time();
   set_phase(Phase::kOpen);
   return nullptr;
@@ -175,11 +174,10 @@ void FramedSession::handle_event(const ConnectorEvent& event) {
                    if (saved_offset_ < written_offset_) connector_->request_writable();
                  },
                  [&](const Resumed&) {
-                   EdgeStatistics& statistics = edge_.get_statistics();
-                   ++(std::exchange(is_continuing_, false) ? statistics.token_resume_count
-                                                           : statistics.automatic_resume_count);
                    outage_start_time_ = kNever;
                    token_check_time_ = {};
+                   if (is_continuing()) return finish_continuation();
+                   ++edge_.get_statistics().automatic_resume_count;
                  },
                  [&](const HandoffFinished&) { token_check_time_ = {}; },
                  [&](const Closed& closed) {
@@ -202,6 +200,7 @@ void FramedSession::handle_final_offset(std::optional<StreamOffset> final_offset
   if (phase_ == Phase::kLoggingOn) return refuse_logon(*closed);
   if (final_offset) advance_saved_offset(*final_offset);
   if (phase_ == Phase::kTakingOver && connector_->can_resume()) return accept_session(Phase::kDeciding);
+  has_continuation_failed_ = is_continuing();
   if (may_resume() && connector_->resume() == Status::kOk) return;
   // Another takeover has not continued the session if this terminal still has its latest token.
   const bool is_overtaken = is_accepted_ && reason.code == ReasonCode::kSuperseded;
@@ -211,9 +210,28 @@ void FramedSession::handle_final_offset(std::optional<StreamOffset> final_offset
   send_close(abort_reason_ ? *abort_reason_ : reason, final_offset.has_value());
 }
 
+bool FramedSession::start_continuation() {
+  is_upstream_held_ = connector_->resume() == Status::kOk;
+  return is_upstream_held_;
+}
+
+void FramedSession::finish_continuation() {
+  is_upstream_held_ = false;
+  ++edge_.get_statistics().token_resume_count;
+  if (phase_ != Phase::kOpen) return;
+  if (has_continuation_failed_ && get_queued_size() > 0 && !is_within_age_limit())
+    return send_go_away({ReasonCode::kUnspecified, "a gateway has failed since CONTINUE"});
+  flush_upstream();
+  connector_->request_writable();
+}
+
+bool FramedSession::is_within_age_limit() const {
+  return arrival_times_.get_oldest_age(edge_.get_time()) < max_resume_age_;
+}
+
 bool FramedSession::may_resume() const {
-  return phase_ == Phase::kOpen &&
-         (is_continuing_ || arrival_times_.get_oldest_age(edge_.get_time()) < max_resume_age_);
+  if (is_continuing()) return phase_ <= Phase::kClosing;
+  return phase_ == Phase::kOpen && is_within_age_limit();
 }
 
 void FramedSession::accept_session(Phase phase) {
@@ -353,13 +371,9 @@ void FramedSession::abort_session(const Reason& reason) {
     release_connector();
     return send_close(reason, /*is_final=*/phase_ == Phase::kLoggingOn);
   }
-  if (phase_ != Phase::kDeciding) {
-    connector_->abort(reason);
-  } else if (connector_->resume() == Status::kOk) {
-    connector_->close(reason);  // Only an owner can end the session before resume_timeout.
-  } else {
-    return send_close(reason, /*is_final=*/true);
-  }
+  // Only an owner can end the session before resume_timeout, and an abort would end the resume before that.
+  if (phase_ == Phase::kDeciding && !start_continuation()) return send_close(reason, /*is_final=*/true);
+  is_continuing() ? connector_->close(reason) : connector_->abort(reason);
   set_phase(Phase::kClosing);
 }
 

@@ -55,6 +55,12 @@ class FramedSession final : public Session {
 
   void handle_event(const ConnectorEvent& event);
   void handle_final_offset(std::optional<StreamOffset> final_offset);
+  // A continuation is the resume that answers the terminal's decision. It holds the terminal's bytes back, so
+  // that it can be repeated or closed without delivering any.
+  bool start_continuation();
+  void finish_continuation();
+  bool is_continuing() const { return is_upstream_held_; }
+  bool is_within_age_limit() const;
   bool may_resume() const;
   void accept_session(Phase phase);
   // Empty if the terminal has an equivalent token, or the Connector has no ticket.
@@ -105,7 +111,7 @@ class FramedSession final : public Session {
   bool is_resume_ = false;
   bool is_accepted_ = false;
   bool has_token_ = false;
-  bool is_continuing_ = false;  // From CONTINUE until a gateway has resumed.
+  bool has_continuation_failed_ = false;  // Whether a resume has failed since CONTINUE.
   bool is_ack_due_ = false;
   bool has_sent_ping_ = false;
   bool has_sent_finish_ = false;

@@ -14,7 +14,8 @@ Session::~Session() {
 
 void Session::write_upstream(ByteView data) {
   edge_.get_statistics().terminal_byte_count += data.size();
-  if (queued_bytes_.empty() && connector_) data = data.subspan(connector_->write(data).size);
+  if (queued_bytes_.empty() && connector_ && !is_upstream_held_)
+    data = data.subspan(connector_->write(data).size);
   queued_bytes_.insert(queued_bytes_.end(), data.begin(), data.end());
   edge_.get_statistics().queued_size += data.size();
 }
@@ -25,7 +26,7 @@ void Session::finish_upstream() {
 }
 
 void Session::flush_upstream() {
-  if (!connector_) return;
+  if (!connector_ || is_upstream_held_) return;
   if (!queued_bytes_.empty()) {
     const std::size_t size = connector_->write(queued_bytes_).size;
     edge_.get_statistics().queued_size -= size;

@@ -49,6 +49,8 @@ class Session {
   const SocketAddress client_address_;
   const WakeupCallback wakeup_callback_;
   std::optional<Connector> connector_;
+  // While set, bytes and the end of the stream stay in the queue.
+  bool is_upstream_held_ = false;
 
  private:
   friend class Edge;
