@@ -43,11 +43,13 @@ std::optional<TakeoverResult> TakeoverCoordinator::fence_successor(const Ownersh
   if (known.reply.query.successor.epoch != successor.epoch)
     known = {{{predecessor.incarnation, to_key(predecessor), successor}}};
   if (!known.reply.is_replaceable) {
-    registry_.locate_members(known.reply.query.successor);
+    const std::vector<std::string> names = registry_.locate_members(known.reply.query.successor);
     const TakeoverQuery query{known.reply.query};
     for (const std::string& name : query.query.successor.member_names)
       context_.peers.send_message(context_.peers.get_peer(name), query);
-    known = make_reply(query.query);
+    // With one copy, a node that lacks the log answers that the ownership is unknown.
+    if (context_.config.replica_count > 1 || std::ranges::count(names, context_.config.node_name) > 0)
+      known = make_reply(query.query);
   }
   if (!known.reply.is_replaceable) return TakeoverResult{};
   if (*known.reply.is_replaceable) return std::nullopt;

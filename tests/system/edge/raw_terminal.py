@@ -97,6 +97,7 @@ class EdgeTestCase(unittest.TestCase):
     """All cases of a class share one cluster, in which edge-1 has every optional address."""
 
     cluster: EdgeCluster
+    replica_count = 3
 
     @classmethod
     def setUpClass(cls) -> None:
@@ -107,7 +108,7 @@ class EdgeTestCase(unittest.TestCase):
             'client_authority_file = "credentials/authority.pem"\n'
             'allowed_origins = ["https://Trade.example.com"]\n'
         )
-        cls.cluster.start_cluster()
+        cls.cluster.start_cluster(replica_count=cls.replica_count)
         for name in EDGE_PORTS:
             cls.cluster.start_edge(name)
 

@@ -30,6 +30,12 @@ class OperationTest(EdgeTestCase):
         context.load_cert_chain(certificate_file, certificate_file.with_suffix(".key"))
         return self.connect(PLAIN_PORT, context)
 
+    def reload_edge(self) -> None:
+        edge = self.cluster.edges["edge-1"]
+        reload_count = edge.errors.count("reloaded")
+        edge.send_signal(signal.SIGHUP)
+        self.assertTrue(wait_until(lambda: edge.errors.count("reloaded") > reload_count))
+
     def check_plain_echo(self, terminal: RawTerminal) -> None:
         terminal.send(b"order")
         self.assertEqual(terminal.read_bytes(5), b"order")
@@ -63,13 +69,12 @@ class OperationTest(EdgeTestCase):
     def test_sighup_loads_the_operators_own_certificate(self) -> None:
         terminal = self.log_on("reloaded", "edge-1")
         self.create_certificate("own", "-newkey", "rsa:2048", "-addext", "subjectAltName=IP:127.0.0.1")
-        self.addCleanup(self.cluster.edges["edge-1"].send_signal, signal.SIGHUP)
+        self.addCleanup(self.reload_edge)
         self.addCleanup(self.cluster.file.write_text, self.cluster.file.read_text())
         self.cluster.file.write_text(
             self.cluster.file.read_text() + 'certificate_file = "own.pem"\nkey_file = "own.key"\n'
         )
-        self.cluster.edges["edge-1"].send_signal(signal.SIGHUP)
-        self.assertTrue(wait_until(lambda: "reloaded" in self.cluster.edges["edge-1"].errors))
+        self.reload_edge()
         self.connect(EDGE_PORTS["edge-1"], self.create_context(self.cluster.directory / "own.pem"))
         terminal.check_echo(b"order")
 

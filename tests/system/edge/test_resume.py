@@ -113,3 +113,14 @@ class ResumeTest(EdgeTestCase):
             self.resume("failover", terminal, 5).check_echo(b"fresh")
         self.cluster.start_nodes([gateway])
         self.cluster.wait_for_replication()
+
+
+class OneCopyTest(EdgeTestCase):
+    replica_count = 1
+
+    def test_a_token_follows_a_handoff(self) -> None:
+        terminal = self.log_on("single")
+        for gateway in ("gateway-0", "gateway-1"):
+            self.cluster.move_account("single", gateway)
+            terminal.check_echo(b"order")
+        self.resume("single", terminal, 10).check_echo(b"next")
