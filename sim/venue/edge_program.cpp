@@ -1,6 +1,7 @@
 #include "sim/venue/edge_program.h"
 
 #include "sim/simulator/coverage.h"
+#include "sim/simulator/event_contract.h"
 
 namespace hst::sim {
 

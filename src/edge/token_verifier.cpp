@@ -1,5 +1,7 @@
 #include "edge/token_verifier.h"
 
+#include <algorithm>
+
 #include "client/retry_policy.h"
 #include "edge/edge.h"
 
