@@ -10,6 +10,7 @@ Each run had 2 admission nodes, 3 gateways, 3 edges and 24 terminals in a networ
 - A terminal cut its TCP connection at random at 11 steps: inside and after LOGON, before and after ACCEPT, and after CONTINUE, DATA, FINISH and CLOSE in either direction.
 - At 60% of the resumes before FINISH it dropped its unsaved bytes, and continued with others. It also kept earlier connections open, and sent DATA on them after the next ACCEPT.
 - Edges and gateways were killed, stopped with SIGTERM, paused for 1 to 4 s, and cut off in one direction for 1 to 5 s. Gateways were drained, and accounts moved.
+  One run also killed and cut off an admission node, and killed the controller.
 - Afterwards each session was compared with `hst log --events --hex`: the bytes, each ACK and final offset, one `session_end`, and its cause.
   With `counter`, each reply had to be the account's number of lines in the feed.
 
@@ -17,7 +18,7 @@ Each run had 2 admission nodes, 3 gateways, 3 edges and 24 terminals in a networ
 |---|---|---|---|---|---|---|---|
 | 3, before the fixes | `echo` | 1,122 | 1,198 | 64 | 317 | 0 | 11 |
 | 2, after | `echo` | 779 | 1,596 | 121 | 354 | 0 | 5 |
-| 2, after | `counter` | 1,339 | 1,987 | 105 | 530 | 0 | 1 |
+| 3, after | `counter` | 2,002 | 3,027 | 153 | 771 | 0 | 1 |
 
 Five of the last six were examined. Each had its gateway killed within a second of its CLOSE or completion, so that no owner read the end. `owner_lost` is then true, and the protocol page now says so.
 
@@ -70,4 +71,4 @@ These figures mostly measure the wait for a core; only the ratio of about 2 in t
 
 ## Not tested
 
-The plain mode, a cluster with one copy, the rotation of token keys, and failures of admission nodes or the controller. All runs preceded the switch of the logs to the journal.
+The plain mode, a cluster with one copy, and the rotation of token keys. All runs preceded the switch of the logs to the journal.
