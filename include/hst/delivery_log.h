@@ -16,22 +16,20 @@ class LogFileSystem;
 class LogSource;
 
 struct DeliveryLogConfig {
-  // Segment files start small and grow to this size: 4 KiB to 1 GiB.
+  // The journal's files start small and grow to this size: 4 KiB to 1 GiB. A chunk has at most about this
+  // size.
   std::uint64_t segment_size = std::uint64_t{16} << 20;
-  // The oldest segment is removed while get_retained_size() exceeds `retention_size` bytes, or its last
-  // commit is older than `retention_age`. Retention also runs while the log is idle.
+  // The oldest chunk is removed while get_retained_size() exceeds `retention_size` bytes, or its last commit
+  // is older than `retention_age`. Retention also runs while the log is idle.
   std::uint64_t retention_size = UINT64_MAX;
   Duration retention_age = Duration::max();
-  // If set, retention moves segments into this directory. It must be on the log's file system and belong to
+  // If set, retention moves chunks into this directory. It must be on the log's file system and belong to
   // this log alone. Replay of make_posix_file_system(directory, archive_directory) reads both. A custom
   // LogFileSystem decides this itself.
   std::string archive_directory;
-  // Recovery reads only the newest segments that add up to this size, which bounds the restart time. For
+  // A start reads only the newest chunks that add up to this size, which bounds its duration. For
   // find_delivery() the older ones count as expired; replay still returns them.
   std::uint64_t recovery_size = std::uint64_t{2} << 30;
-  // A segment is compacted once finished segments of this size follow it. That removes the padding of its
-  // commits, and the replies and session state that no resume can need any more.
-  std::uint64_t uncompacted_size = std::uint64_t{32} << 20;
   // Creates the worker that commits, from its LogWorker::Step. If it is empty or returns null, that is a
   // worker of the file system.
   std::function<std::unique_ptr<CommitWorker>(std::function<Duration()>)> commit_worker_factory;
@@ -40,7 +38,7 @@ struct DeliveryLogConfig {
 struct LogStatistics {
   std::uint64_t sync_count = 0;
   Duration current_sync_duration{};  // How long the running commit has taken so far. Zero if there is none.
-  std::uint64_t retained_size = 0;   // Of the segments in use and of the space for the index file, in bytes.
+  std::uint64_t retained_size = 0;   // Of the journal, the chunks and the space for the index file, in bytes.
   std::uint64_t available_size = 0;  // The free bytes of the file system, measured once per second.
 };
 
@@ -50,7 +48,7 @@ struct LogStatistics {
 class DeliveryLog final : public DeliveryStore {
  public:
   // Creates and locks `directory`, recovers the earlier incarnations and makes a new one durable. Damage to
-  // existing segments is not an error: see get_recovery_warnings().
+  // existing files is not an error: see get_recovery_warnings().
   explicit DeliveryLog(const std::string& directory, const DeliveryLogConfig& config = {});
   // `file_system` must outlive the log.
   explicit DeliveryLog(LogFileSystem& file_system, const DeliveryLogConfig& config = {});
@@ -68,7 +66,6 @@ class DeliveryLog final : public DeliveryStore {
   std::uint64_t get_retained_size() const { return get_statistics().retained_size; }
   // The durations of the commits since the previous call, or of the first 8,192 of them.
   std::vector<Duration> take_sync_durations();
-  LogSource& get_source();
   // For the operator: why an earlier incarnation is answered with kUnknown. Empty after an ordinary crash.
   const std::vector<std::string>& get_recovery_warnings() const;
 
@@ -89,7 +86,7 @@ class DeliveryLog final : public DeliveryStore {
 struct ReplayedRecord : DeliveryRecord {
   Incarnation incarnation;
   std::chrono::time_point<std::chrono::system_clock, Duration> commit_time;
-  std::string_view node_name;     // Of the node that delivered the bytes. Empty in a log without replication.
+  std::string_view node_name;     // Of the node that delivered the bytes. Empty for a DeliveryLog.
   std::uint64_t generation = 0;   // Of the record's log. Zero without replication.
   std::uint64_t entry_index = 0;  // In the log, of the entry or batch that has the record.
 };
@@ -100,7 +97,7 @@ struct ReplaySummary {
   // The directory has a log that its node wrote. An erased one has none until that node has joined a log
   // group.
   bool has_own_log = false;
-  bool is_prefix_removed = false;  // Retention has removed the oldest segments.
+  bool is_prefix_removed = false;  // Retention has removed the oldest chunks.
   // One message for each corrupt or missing range. Replay continues after it. A torn tail is not damage.
   std::vector<std::string> damage;
   // One message for each log that may have committed records after the last one replayed: the directory is a

@@ -1,6 +1,6 @@
 #include "accounts/account_owner.h"
 
-#include "storage/format.h"
+#include "storage/encoding.h"
 
 namespace hst {
 

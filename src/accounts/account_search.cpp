@@ -2,7 +2,7 @@
 
 #include <algorithm>
 
-#include "storage/format.h"
+#include "storage/encoding.h"
 
 namespace hst::replication {
 namespace {

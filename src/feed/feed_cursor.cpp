@@ -4,7 +4,7 @@
 
 #include "hst/error.h"
 #include "hst/feed_types.h"
-#include "storage/format.h"
+#include "storage/encoding.h"
 
 namespace hst {
 namespace {

@@ -5,7 +5,7 @@
 #include <numeric>
 #include <tuple>
 
-#include "storage/format.h"
+#include "storage/encoding.h"
 
 namespace hst::replication {
 namespace {

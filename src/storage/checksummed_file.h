@@ -3,7 +3,7 @@
 
 #include "hst/error.h"
 #include "hst/log_file_system.h"
-#include "storage/format.h"
+#include "storage/encoding.h"
 #include "wire/message_buffer.h"
 
 namespace hst::storage {

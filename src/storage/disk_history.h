@@ -46,6 +46,10 @@ class DiskHistory {
     const std::size_t index = find_index(process);
     return index < processes_.size() && index >= damaged_count_.value_or(0);
   }
+  // Whether the directory has every batch that `process` has synced. Damage after its end counts too.
+  bool has_all_batches(Incarnation process) const {
+    return is_intact_since(process) && find_process(process)->is_complete;
+  }
   // Any damage counts if `process` has not written the directory.
   bool is_damaged_since(Incarnation process) const { return damaged_count_ && !is_intact_since(process); }
   // Whether `process` has written the directory, which has fewer than `position` of its batches.

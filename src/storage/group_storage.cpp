@@ -3,36 +3,93 @@
 #include <fmt/core.h>
 
 #include "hst/error.h"
+#include "storage/chunk_expiry.h"
+#include "storage/live_writer.h"
+#include "storage/migration/converter.h"
+#include "storage/unrecorded_log.h"
 
 namespace hst::storage {
 namespace {
 
-// Replication stops feeding a slow disk much earlier. This bounds what it appends regardless, such as
-// commits.
-constexpr std::uint64_t kMaxQueuedSize = std::uint64_t{1} << 30;
 constexpr std::uint8_t kPassPartEntryKind = 255;
+// The first files of the journal, and small files.
+constexpr std::uint64_t kMinStartSpace = 1 << 20;
+
+// An invalid setting must not create the directory.
+std::unique_ptr<LogFile> lock_directory(LogFileSystem& file_system, const DeliveryLogConfig& config) {
+  validate_storage_config(config);
+  return file_system.lock_directory();
+}
+
+// Only its log group can tell which entries of an open generation are committed.
+void require_no_log_group(const LogFileSystem& file_system,
+                          const std::vector<RecoveredGeneration>& generations) {
+  const auto is_replicated = [](const RecoveredGeneration& generation) {
+    return !is_unreplicated_log(generation) && generation.id.number != UnrecordedLog::kGeneration;
+  };
+  if (std::ranges::none_of(generations, is_replicated)) return;
+  throw Error(
+      ErrorKind::kInvalidArgument,
+      fmt::format("delivery log: {} holds replicated logs, whose last orders and accounts a DeliveryLog "
+                  "would discard. Open it with a ReplicatedLog, or use an empty directory",
+                  file_system.get_path()));
+}
 
 }  // namespace
 
-GroupStorage::GroupStorage(LogFileSystem& file_system, const DeliveryLogConfig& config, std::string node_name,
-                           const EntryCache& cache)
+GroupStorage::GroupStorage(LogFileSystem& file_system, const DeliveryLogConfig& config, std::string node_name)
     : file_system_(file_system),
       node_name_(std::move(node_name)),
-      log_(file_system, config, &cache),
-      chunks_(file_system, select_chunk_limits(config), [this] { log_.report_progress(); }),
-      submitted_position_(log_.get_durable_position()) {
-  // Naming their holder makes the logs that were written without replication subject to repair.
-  for (const LogDescription& log : log_.get_catalog().list_logs()) {
-    if (log.is_own && !log.is_replicated())
-      add_log_facts(log.log, {node_name_}, log.end_index, log.expired_index);
-  }
-  for (RecoveredGeneration& generation : log_.take_recovered_generations()) {
+      directory_lock_(lock_directory(file_system, config)),
+      recovered_(recover_directory(config)),
+      chunks_(file_system, select_chunk_limits(config), [this] { report_progress(); }),
+      journal_(file_system, config, prepare_chunks(config),
+               {node_name_, [this] { report_progress(); },
+                [this] {
+                  if (!node_name_.empty()) abandon_directory(*directory_lock_);
+                }}) {
+  RecoveredJournal recovered = std::exchange(recovered_, {});
+  for (RecoveredGeneration& generation : recovered.generations) {
     if (generation.id.is_pass()) {
       recover_pass(std::move(generation));
+    } else if (is_unreplicated_log(generation)) {
+      if (auto unrecorded = seal_recovered_log(*this, generation))
+        generations_.push_back(std::move(*unrecorded));
     } else {
       generations_.push_back(std::move(generation));
     }
   }
+  unreplicated_answers_.read_logs(chunks_, get_disk_history(), config.recovery_size);
+}
+
+RecoveredJournal GroupStorage::recover_directory(const DeliveryLogConfig& config) {
+  const auto check_generations = [this](const std::vector<RecoveredGeneration>& generations) {
+    if (node_name_.empty()) require_no_log_group(file_system_, generations);
+  };
+  warnings_ = segments::convert_directory(file_system_, config, node_name_, check_generations);
+  RecoveredJournal recovered = recover_journal(file_system_);
+  check_generations(recovered.generations);
+  std::ranges::move(recovered.list_warnings(), std::back_inserter(warnings_));
+  return recovered;
+}
+
+// It precedes the journal's start, which needs free space and removes damaged files.
+const RecoveredJournal& GroupStorage::prepare_chunks(const DeliveryLogConfig& config) {
+  // Lowering the retention settings thus lets a node start on a full disk. An archive is on the same disk.
+  if (!file_system_.has_archive() && file_system_.get_available_size() < kMinStartSpace) {
+    std::uint64_t journal_size = 0;
+    for (const RecoveredJournal::File& file : recovered_.files) journal_size += file.size;
+    expire_due_chunks(chunks_, config, {recovered_.history, journal_size, get_time()});
+    chunks_.flush_changes();
+  }
+  if (recovered_.damage.empty()) return recovered_;
+  // A log group may now discard a generation, and continues none beyond its first gap.
+  for (const RecoveredGeneration& generation : recovered_.generations) {
+    append_committed_entries(chunks_, generation);
+    chunks_.close_log(generation.id.log);
+  }
+  chunks_.flush_changes();
+  return recovered_;
 }
 
 // The state of a complete pass is its number of parts.
@@ -45,39 +102,28 @@ void GroupStorage::recover_pass(RecoveredGeneration pass) {
   for (Entry& entry : pass.entries) parts.push_back(std::move(entry.data));
 }
 
-DeliveryAnswer GroupStorage::find_unreplicated_delivery(const OwnershipId& ownership,
-                                                        DeliveryStore::ObservedPositions positions) {
-  return log_.find_delivery(ownership, positions);
-}
-
 // Behind unsubmitted changes the item waits for their submission, which must stay whole.
 void GroupStorage::append_lazy_item(const auto& item) {
-  const bool is_only_change = open_batch_.is_empty();
-  open_batch_.append_item(item);
-  if (is_only_change) submit_open_batch(Urgency::kLazy);
+  const bool is_only_change = !journal_.has_unsubmitted_items();
+  journal_.append_item(item);
+  if (is_only_change) journal_.submit_items(Urgency::kLazy);
 }
 
 void GroupStorage::open_generation(GenerationId id, std::uint64_t begin_index,
                                    const std::vector<std::string>& member_names) {
-  const auto previous = member_names_.lower_bound({id.log, 0});
-  if (previous == member_names_.end() || previous->first.log != id.log || previous->second != member_names)
-    has_group_changed_ = true;
-  member_names_[id] = member_names;
-  open_batch_.append_item(publish_log_facts(id.log, member_names, 0, 0));
-  open_batch_.append_item(OpenItem{id, begin_index});
+  journal_.append_item(journal::OpenItem{id, begin_index, member_names.front()});
 }
 
 void GroupStorage::save_state(GenerationId id, ByteView state) {
-  open_batch_.append_item(StateItem{id, state});
+  journal_.append_item(journal::StateItem{id, state});
 }
 
 void GroupStorage::append_entry(GenerationId id, std::uint64_t index, const EntryView& entry) {
-  if (entry.kind == kSnapshotEntryKind) log_.set_snapshot_size(id, entry.data.size());
-  open_batch_.append_item(EntryItem{.generation = id, .index = index, .entry = entry});
+  journal_.append_item(journal::EntryItem{id, index, entry});
 }
 
 void GroupStorage::release_entries(GenerationId id, std::uint64_t end_index) {
-  append_lazy_item(OpenItem{id, end_index});
+  append_lazy_item(journal::OpenItem{id, end_index});
 }
 
 void GroupStorage::begin_pass(Incarnation log) {
@@ -85,7 +131,7 @@ void GroupStorage::begin_pass(Incarnation log) {
   release_pass(passes.running);
   passes.running = {log, next_pass_number_++};
   passes.part_count = 0;
-  open_batch_.append_item(OpenItem{*passes.running, 0});
+  journal_.append_item(journal::OpenItem{*passes.running, 0});
 }
 
 void GroupStorage::append_pass_part(Incarnation log, ByteView part) {
@@ -104,60 +150,28 @@ void GroupStorage::release_passes(Incarnation log) {
   auto node = passes_.extract(log);
   if (!node) return;
   for (const auto& pass : {node.mapped().complete, node.mapped().running}) {
-    if (pass) append_lazy_item(ReleaseItem{*pass});
+    if (pass) append_lazy_item(journal::ReleaseItem{*pass});
   }
 }
 
 void GroupStorage::release_pass(std::optional<GenerationId>& pass) {
-  if (pass) open_batch_.append_item(ReleaseItem{*std::exchange(pass, std::nullopt)});
+  if (pass) journal_.append_item(journal::ReleaseItem{*std::exchange(pass, std::nullopt)});
 }
 
-std::uint64_t GroupStorage::submit_changes() {
-  if (!open_batch_.is_empty()) submitted_position_ = submit_open_batch(Urgency::kNormal);
-  return submitted_position_;
-}
+std::uint64_t GroupStorage::submit_changes() { return journal_.submit_items(Urgency::kNormal); }
 
 void GroupStorage::mark_committed(GenerationId id, std::uint64_t end_index) {
-  append_lazy_item(CommitItem{id, end_index});
+  append_lazy_item(journal::CommitItem{id, end_index});
 }
 
-void GroupStorage::mark_sealed(Incarnation log, std::uint64_t end_index) {
-  has_group_changed_ = true;
-  add_log_facts(log, {}, end_index);
-}
-
-void GroupStorage::save_end_position(Incarnation log, std::uint64_t position) {
-  append_lazy_item(StateItem{{log, kEndPositionGeneration}, view_value(position)});
-}
-
-void GroupStorage::release_generation(GenerationId id) {
-  member_names_.erase(id);
-  log_.set_snapshot_size(id, 0);
-  release_position_ = UINT64_MAX;
-  append_lazy_item(ReleaseItem{id});
-}
-
-void GroupStorage::add_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
-                                 std::uint64_t end_index, std::uint64_t expired_index) {
-  append_lazy_item(publish_log_facts(log, holder_names, end_index, expired_index));
-}
-
-void GroupStorage::save_peer_history(const PeerHistory& history) {
-  const Bytes state = history.encode_state();
-  append_lazy_item(StateItem{PeerHistory::kGeneration, state});
-}
-
-void GroupStorage::append_copy(GenerationId id, std::uint64_t index, const EntryView& entry) {
-  open_batch_.append_item(EntryItem{.generation = id, .is_copy = true, .index = index, .entry = entry});
-}
+void GroupStorage::release_generation(GenerationId id) { append_lazy_item(journal::ReleaseItem{id}); }
 
 std::optional<std::string> GroupStorage::get_failure() const {
-  return chunks_.get_failure() ? chunks_.get_failure() : log_.get_failure();
+  return chunks_.get_failure() ? chunks_.get_failure() : journal_.get_failure();
 }
 
 std::optional<GenerationId> GroupStorage::poll_rewrite_request() {
-  log_.update_indexes();
-  if (rewrite_requests_.empty()) rewrite_requests_ = log_.take_rewrite_requests();
+  if (rewrite_requests_.empty()) rewrite_requests_ = journal_.take_rewrite_requests();
   if (rewrite_requests_.empty()) return std::nullopt;
   const GenerationId id = rewrite_requests_.back();
   rewrite_requests_.pop_back();
@@ -165,39 +179,25 @@ std::optional<GenerationId> GroupStorage::poll_rewrite_request() {
 }
 
 void GroupStorage::set_progress_callback(std::function<void()> callback) {
-  log_.set_progress_callback(std::move(callback));
+  const std::lock_guard lock(progress_mutex_);
+  progress_callback_ = std::move(callback);
+}
+
+void GroupStorage::report_progress() {
+  const std::lock_guard lock(progress_mutex_);
+  if (progress_callback_) progress_callback_();
 }
 
 void GroupStorage::flush_changes() {
-  submit_changes();
-  log_.flush_batches();
+  journal_.flush_items();
   chunks_.flush_changes();
 }
 
-// The facts are true whether or not this disk stores them, so the feed learns them at once.
-LogItem GroupStorage::publish_log_facts(Incarnation log, const std::vector<std::string>& holder_names,
-                                        std::uint64_t end_index, std::uint64_t expired_index) {
-  LogItem item{.log = log,
-               .is_own = !holder_names.empty() && holder_names.front() == node_name_,
-               .holder_names = holder_names,
-               .expired_index = expired_index,
-               .end_index = end_index};
-  log_.get_catalog().add_log_facts(item);
-  return item;
-}
-
-std::uint64_t GroupStorage::submit_open_batch(Urgency urgency) {
-  if (log_.get_queued_size() > kMaxQueuedSize) {
-    log_.record_failure(fmt::format("delivery log: more than {} bytes are waiting for a sync in {}",
-                                    kMaxQueuedSize, file_system_.get_path()));
-  }
-  if (log_.has_failed()) {
-    open_batch_.clear();
-    return UINT64_MAX;
-  }
-  const std::uint64_t position = log_.submit_batch(BatchKind::kItems, open_batch_, urgency);
-  release_position_ = std::min(release_position_, position);
-  return position;
+LogStatistics GroupStorage::get_statistics() const {
+  LogStatistics statistics = journal_.get_statistics();
+  statistics.retained_size +=
+      chunks_.get_catalog().get_total_size() + chunks_.get_damaged_catalog().get_total_size();
+  return statistics;
 }
 
 }  // namespace hst::storage

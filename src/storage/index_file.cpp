@@ -4,7 +4,7 @@
 #include <utility>
 
 #include "hst/error.h"
-#include "storage/format.h"
+#include "storage/encoding.h"
 
 namespace hst::storage {
 namespace {

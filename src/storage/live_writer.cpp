@@ -3,8 +3,7 @@
 #include <thread>
 
 #include "hst/error.h"
-#include "storage/catalog.h"
-#include "storage/log_scanner.h"
+#include "storage/journal/recovery.h"
 
 namespace hst::storage {
 namespace {
@@ -16,30 +15,23 @@ constexpr Duration kPollInterval = std::chrono::milliseconds{5};
 struct WriterProgress {
   std::uint64_t batch_position = 0;  // Of the last synced batch.
   bool is_syncing = false;
-  LogDescription own_log;
+  std::uint64_t end_index = 0;  // Of the node's own log.
+  std::uint64_t commit_index = 0;
 };
 
 // Empty unless a replicated node is writing.
 std::optional<WriterProgress> read_writer_progress(LogFileSystem& file_system) {
-  const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
   if (!file_system.is_locked() || is_directory_abandoned(file_system)) return std::nullopt;
-  Catalog catalog;
-  SegmentHeader last_segment;
-  Batch last_batch;
-  scan_log(file_system, std::span(numbers).last(std::min(numbers.size(), kWritableSegmentCount)),
-           /*is_live=*/true, [&](const SegmentHeader& segment, const Batch& batch) {
-             catalog.apply_batch(segment, batch);
-             last_segment = segment;
-             last_batch = {batch.header, batch.offset};
-           });
-  const auto file = file_system.open_file(get_segment_name(last_segment.number));
-  for (const LogDescription& log : catalog.list_logs()) {
-    if (!file || log.log != last_segment.incarnation || !log.is_replicated()) continue;
-    BatchReader reader(*file, last_segment,
-                       last_batch.offset + get_batch_size(last_segment, last_batch.header));
-    return WriterProgress{last_batch.header.position, reader.read_batch().has_value(), log};
+  const RecoveredJournal journal = read_journal(file_system, /*is_live=*/true);
+  if (journal.node_name.empty()) return std::nullopt;
+  const DiskHistory::Process& writer = journal.history.get_processes().back();
+  WriterProgress progress{writer.end_position.value_or(0), journal.has_unsynced_batch};
+  for (const RecoveredGeneration& generation : journal.generations) {
+    if (generation.id.log != writer.incarnation || generation.id.is_pass()) continue;
+    progress.end_index = std::max(progress.end_index, generation.begin_index + generation.entries.size());
+    progress.commit_index = std::max(progress.commit_index, generation.commit_index);
   }
-  return std::nullopt;
+  return progress;
 }
 
 }  // namespace
@@ -55,15 +47,6 @@ void abandon_directory(LogFile& directory_lock) {
 bool is_directory_abandoned(LogFileSystem& file_system) {
   const auto file = file_system.open_file(LogFileSystem::kLockFileName);
   return file && file->find_locked_suffix() == kAbandonedLockOffset;
-}
-
-void wait_for_orphaned_write(LogFileSystem& file_system) {
-  const std::vector<std::uint64_t> numbers = parse_segment_numbers(file_system.list_files());
-  for (const std::uint64_t number :
-       std::span(numbers).last(std::min(numbers.size(), kWritableSegmentCount))) {
-    const auto file = file_system.open_file(get_segment_name(number));
-    while (file && file->find_locked_suffix()) std::this_thread::sleep_for(kPollInterval);
-  }
 }
 
 bool wait_for_recorded_commits(LogFileSystem& file_system) {
@@ -86,8 +69,7 @@ bool wait_for_recorded_commits(LogFileSystem& file_system) {
     return !current.is_syncing || current.batch_position >= start.batch_position + 2;
   };
   const auto has_commits = [](const WriterProgress& start, const WriterProgress& current) {
-    return current.own_log.get_committed_index() >=
-           std::min(start.own_log.appended_index, current.own_log.appended_index);
+    return current.commit_index >= std::min(start.end_index, current.end_index);
   };
   return wait_until(has_entries) && wait_until(has_commits);
 }

@@ -10,11 +10,6 @@ namespace hst::storage {
 void abandon_directory(LogFile& directory_lock);
 bool is_directory_abandoned(LogFileSystem& file_system);
 
-// The asynchronous write of a killed process can outlast that process and its lock on the directory. It would
-// then add a batch behind the end that recovery has found. It keeps its segment open and locked, so this
-// sleeps until no segment is locked.
-void wait_for_orphaned_write(LogFileSystem& file_system);
-
 // Sleeps until the directory shows the commits so far, which normally takes a few milliseconds. Returns false
 // after a timeout.
 bool wait_for_recorded_commits(LogFileSystem& file_system);

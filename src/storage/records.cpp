@@ -91,5 +91,12 @@ std::optional<Record> decode_record(ByteView& data) {
   return record;
 }
 
+bool has_delivery_record(ByteView data) {
+  while (const std::optional<Record> record = decode_record(data)) {
+    if (std::holds_alternative<DeliveryRecord>(*record)) return true;
+  }
+  return false;
+}
+
 }  // namespace storage
 }  // namespace hst

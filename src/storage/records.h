@@ -22,5 +22,7 @@ void encode_record(const DeliveryRecord& record, Bytes& output);
 void encode_record(const OwnershipRecord& record, Bytes& output);
 // Removes the first record from `data`, to which the result refers. Empty if `data` starts with no valid one.
 std::optional<Record> decode_record(ByteView& data);
+// Whether the records of an entry include a DeliveryRecord.
+bool has_delivery_record(ByteView data);
 
 }  // namespace hst::storage

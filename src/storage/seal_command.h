@@ -15,6 +15,12 @@ struct SealCommand {
   HST_WIRE_FIELDS(may_lack_entries)
 };
 
+inline Entry make_seal_entry(std::uint64_t position, bool may_lack_entries, SystemTime time) {
+  Entry entry{.position = position, .kind = kCommandEntryKind, .time = time};
+  core::append_tagged_message(entry.data, SealCommand{may_lack_entries});
+  return entry;
+}
+
 inline std::optional<SealCommand> find_seal(const EntryView& entry) {
   if (entry.kind != kCommandEntryKind) return std::nullopt;
   ByteView data = entry.data;

@@ -2,7 +2,7 @@
 #include "storage/chunks/chunk_catalog.h"
 #include "storage/chunks/chunk_reader.h"
 #include "storage/chunks/chunk_writer.h"
-#include "storage/format.h"
+#include "storage/encoding.h"
 
 namespace hst::storage {
 namespace {

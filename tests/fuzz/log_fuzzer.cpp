@@ -3,7 +3,7 @@
 
 #include "base/check.h"
 #include "sim/disk/memory_disk.h"
-#include "storage/format.h"
+#include "storage/encoding.h"
 
 namespace hst {
 namespace {

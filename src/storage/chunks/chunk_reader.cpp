@@ -1,7 +1,7 @@
 #include "storage/chunks/chunk_reader.h"
 
 #include "hst/error.h"
-#include "storage/format.h"
+#include "storage/encoding.h"
 
 namespace hst::storage {
 

@@ -1,7 +1,7 @@
 #include "storage/chunks/chunk_writer.h"
 
 #include "storage/chunks/partial_chunk_file.h"
-#include "storage/format.h"
+#include "storage/encoding.h"
 #include "wire/message_buffer.h"
 
 namespace hst::storage {

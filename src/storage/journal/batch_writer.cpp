@@ -133,7 +133,8 @@ bool BatchWriter::check_asynchronous_write() {
 void BatchWriter::finish_commit(ByteView items) {
   visit_items(items, [&](const Item& item) { table_.apply_item(item, address_); });
   address_.offset += blocks_.size();
-  ++position_;
+  // It tells readers which batches are synced, and dirties no page.
+  active_file_->file->lock_suffix(++position_);
   phase_ = Phase::kIdle;
   if (blocks_.capacity() > 4 * std::max(blocks_.size(), CommitWorker::kMaxWriteSize)) blocks_ = Bytes();
   pool_.set_used_fraction(static_cast<double>(address_.offset) /

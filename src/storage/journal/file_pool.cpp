@@ -177,7 +177,7 @@ FilePool::StepResult FilePool::advance_job(Job& job) {
 }
 
 FilePool::StepResult FilePool::finish_job() {
-  job_->file.file->lock_suffix(0);  // For recover_journal().
+  job_->file.file->lock_suffix(0);  // For recover_journal() and read_journal().
   file_system_.rename_file(kUnfilledFileName, job_->file.name);
   file_system_.sync_directory();
   total_size_ += job_->file.header.size;

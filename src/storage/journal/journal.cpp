@@ -28,16 +28,6 @@ constexpr std::size_t kMaxProcessCount = 256;
 
 // The journal needs several files, so one must be a small part of `retention_size`.
 std::uint64_t select_max_file_size(const DeliveryLogConfig& config, std::uint64_t block_size) {
-  if (config.segment_size < kMinFileSize || config.segment_size > kMaxFileSize) {
-    throw Error(
-        ErrorKind::kInvalidArgument,
-        fmt::format("delivery log: segment_size={} must be between 4 KiB and 1 GiB", config.segment_size));
-  }
-  if (config.retention_size == 0 || config.retention_age <= Duration::zero()) {
-    throw Error(ErrorKind::kInvalidArgument,
-                fmt::format("delivery log: retention_size={} and retention_age={}ns must be positive",
-                            config.retention_size, config.retention_age.count()));
-  }
   return std::max(std::min(config.retention_size / 16, config.segment_size), kMinFileBlockCount * block_size);
 }
 
@@ -50,19 +40,33 @@ DiskHistory extend_history(DiskHistory history, Incarnation process) {
 }  // namespace
 }  // namespace journal
 
+void validate_storage_config(const DeliveryLogConfig& config) {
+  if (config.segment_size < journal::kMinFileSize || config.segment_size > journal::kMaxFileSize) {
+    throw Error(
+        ErrorKind::kInvalidArgument,
+        fmt::format("delivery log: segment_size={} must be between 4 KiB and 1 GiB", config.segment_size));
+  }
+  if (config.retention_size == 0 || config.retention_age <= Duration::zero()) {
+    throw Error(ErrorKind::kInvalidArgument,
+                fmt::format("delivery log: retention_size={} and retention_age={}ns must be positive",
+                            config.retention_size, config.retention_age.count()));
+  }
+}
+
 Journal::Workers::~Workers() {
   sync->stop_steps();
   maintenance->stop_steps();
 }
 
 Journal::Journal(LogFileSystem& file_system, const DeliveryLogConfig& config,
-                 const RecoveredJournal& recovered, std::string node_name)
+                 const RecoveredJournal& recovered, JournalContext context)
     : file_system_(file_system),
+      context_(std::move(context)),
       max_file_size_(journal::select_max_file_size(config, file_system.get_block_size())),
       incarnation_(std::max<std::uint64_t>(file_system.generate_random(), 1)),
       history_(journal::extend_history(recovered.history, incarnation_)),
       pool_(file_system, incarnation_, recovered, max_file_size_),
-      writer_(file_system, pool_, recovered, history_, std::move(node_name)),
+      writer_(file_system, pool_, recovered, history_, context_.node_name),
       sync_durations_(journal::kMaxSyncDurationCount),
       workers_{create_sync_worker(config),
                file_system.create_worker(bind_step(&Journal::run_maintenance_step))} {
@@ -124,24 +128,15 @@ void Journal::close() {
   flush_items();
 }
 
-void Journal::set_progress_callback(std::function<void()> callback) {
-  const std::lock_guard lock(progress_mutex_);
-  progress_callback_ = std::move(callback);
-}
-
-void Journal::report_progress() {
-  const std::lock_guard lock(progress_mutex_);
-  if (progress_callback_) progress_callback_();
-}
-
 void Journal::record_failure(std::string message) {
   {
-    const std::lock_guard lock(progress_mutex_);
+    const std::lock_guard lock(failure_mutex_);
     if (has_failed_) return;
     failure_ = std::move(message);
     has_failed_ = true;
   }
-  report_progress();
+  context_.failure_callback();
+  context_.progress_callback();
 }
 
 void Journal::throw_if_failed() const {
@@ -194,7 +189,7 @@ void Journal::finish_commit() {
     workers_.maintenance->wake();
   }
   ++durable_position_;
-  report_progress();
+  context_.progress_callback();
 }
 
 Duration Journal::run_maintenance_step() {

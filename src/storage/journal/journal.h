@@ -8,6 +8,16 @@
 
 namespace hst::storage {
 
+// Throws Error if a setting is out of range.
+void validate_storage_config(const DeliveryLogConfig& config);
+
+struct JournalContext {
+  std::string node_name;  // For readers of the directory.
+  // Both run on any thread. This one follows each commit, and a failure.
+  std::function<void()> progress_callback = [] {};
+  std::function<void()> failure_callback = [] {};
+};
+
 // One thread calls it. The sync worker commits the batches. The maintenance worker creates and removes files
 // and measures the free space, none of which may delay a commit. A crash, and the destructor too, keeps a
 // prefix of the submissions, each whole.
@@ -16,7 +26,7 @@ class Journal {
   // Commits the start of a new process, and throws Error if that fails. The caller holds the directory's
   // lock, and `recovered` is from recover_journal().
   Journal(LogFileSystem& file_system, const DeliveryLogConfig& config, const RecoveredJournal& recovered,
-          std::string node_name = {});
+          JournalContext context = {});
 
   Incarnation get_incarnation() const { return incarnation_; }
   // As of the start of this process, which is its last.
@@ -25,7 +35,7 @@ class Journal {
 
   // Adds one of journal/items.h to the next submission.
   void append_item(const core::WireMessage auto& item) { core::append_tagged_message(open_items_, item); }
-  std::size_t get_unsubmitted_size() const { return open_items_.size(); }
+  bool has_unsubmitted_items() const { return !open_items_.empty(); }
   // Returns the durable position from which on the items so far are durable: UINT64_MAX if a failure has
   // discarded them.
   std::uint64_t submit_items(Urgency urgency);
@@ -37,11 +47,6 @@ class Journal {
   // Never decreases, and stops at a failure.
   std::uint64_t get_durable_position() const { return durable_position_; }
   std::optional<RunningCommit> find_running_commit() const;
-  // Called on any thread after a commit, a failure or a rewrite request. An empty `callback` ends the calls:
-  // none is running when this returns.
-  void set_progress_callback(std::function<void()> callback);
-  // Calls that callback. Any thread may call it.
-  void report_progress();
   // The generations whose entries should be appended again, or released, so that their files can be reused.
   std::vector<GenerationId> take_rewrite_requests() { return rewrite_requests_.take_values(); }
 
@@ -75,6 +80,7 @@ class Journal {
   Duration run_maintenance_step();
 
   LogFileSystem& file_system_;
+  const JournalContext context_;
   const std::uint64_t max_file_size_;
   const Incarnation incarnation_;
   const DiskHistory history_;
@@ -94,8 +100,7 @@ class Journal {
   std::atomic<std::uint64_t> available_size_ = 0;
   Mailbox<Duration> sync_durations_;
   Mailbox<GenerationId> rewrite_requests_;
-  std::mutex progress_mutex_;
-  std::function<void()> progress_callback_;
+  std::mutex failure_mutex_;
   std::string failure_;  // Constant once `has_failed_` is set.
   std::atomic<bool> has_failed_ = false;
 

@@ -35,7 +35,9 @@ class JournalReader {
   JournalReader(LogFileSystem& file_system, bool is_live) : file_system_(file_system), is_live_(is_live) {}
 
   RecoveredJournal read_files() {
-    for (const std::uint64_t number : parse_file_numbers(file_system_.list_files())) survey_file(number);
+    const std::vector<std::uint64_t> numbers = parse_file_numbers(file_system_.list_files());
+    for (const std::uint64_t number : numbers) read_synced_position(number);
+    for (const std::uint64_t number : numbers) survey_file(number);
     std::ranges::sort(files_, {}, &StoredFile::use);
     const auto newest = std::ranges::find_if(std::views::reverse(files_), &StoredFile::has_use_begin);
     const std::uint64_t first_use = newest == files_.rend() ? 1 : newest->use;
@@ -50,6 +52,20 @@ class JournalReader {
   }
 
  private:
+  void read_synced_position(std::uint64_t number) {
+    const std::unique_ptr<LogFile> file = file_system_.open_file(format_file_name(number));
+    const std::optional<std::uint64_t> position = file ? file->find_locked_suffix() : std::nullopt;
+    const std::optional<FileHeader> header = position ? read_file_header(*file, number) : std::nullopt;
+    if (!header) return;
+    std::uint64_t& synced_position = synced_positions_[header->incarnation];
+    synced_position = std::max(synced_position, *position);
+  }
+
+  bool is_unsynced(const FileHeader& header, const FileImage::Batch& batch) const {
+    const auto position = synced_positions_.find(header.incarnation);
+    return position != synced_positions_.end() && batch.prefix && batch.prefix->position >= position->second;
+  }
+
   void survey_file(std::uint64_t number) {
     std::unique_ptr<LogFile> file = file_system_.open_file(format_file_name(number));
     if (!file) return;  // A live writer has removed it.
@@ -64,7 +80,7 @@ class JournalReader {
     const FileImage::Batch batch = image.read_batch(summary.use, header->get_begin_offset());
     const FileStatus status = file->get_status();
     files_.push_back({std::move(file), *header, status, summary.use,
-                      summary.use > 0 && batch.state == BatchState::kWhole});
+                      summary.use > 0 && batch.state == BatchState::kWhole && !is_unsynced(*header, batch)});
   }
 
   void replay_use(StoredFile& file, std::uint64_t use) {
@@ -76,6 +92,10 @@ class JournalReader {
     const FileImage image(*file.file, file.header);
     for (std::optional<std::uint64_t> offset = file.header.get_begin_offset(); offset;) {
       const FileImage::Batch batch = image.read_batch(use, *offset);
+      if (is_unsynced(file.header, batch)) {
+        result_.has_unsynced_batch = has_reached_writer_ = true;
+        return;
+      }
       if (batch.prefix && (batch.state == BatchState::kWhole || &file == last_file_ || &file == next_file_)) {
         last_write_time_ = batch.prefix->time;
         last_batch_size_ = std::min(batch.prefix->items_size, file.status.size);
@@ -108,6 +128,10 @@ class JournalReader {
     next_file_number_.reset();
     result_.is_closed = false;
     visit_items(batch.items, [&](const Item& item) {
+      // A missing batch may have opened the generation, whose later entries may have no other copy.
+      const auto* entry = std::get_if<EntryItem>(&item);
+      if (entry != nullptr && !result_.damage.empty() && entry->generation.log == file.header.incarnation)
+        result_.table.apply_item(OpenItem{entry->generation, 0, result_.node_name}, address);
       result_.table.apply_item(item, address);
       if (const auto* begin = std::get_if<UseBeginItem>(&item)) {
         result_.node_name = begin->node_name;
@@ -215,6 +239,7 @@ class JournalReader {
   LogFileSystem& file_system_;
   const bool is_live_;
   std::vector<StoredFile> files_;  // Those with a valid header, in the order of their uses.
+  std::map<Incarnation, std::uint64_t> synced_positions_;  // Of a live writer, when the read began.
   RecoveredJournal result_;
   bool has_reached_writer_ = false;
   bool has_gap_ = false;  // A batch after the last whole one is unreadable.
@@ -241,16 +266,23 @@ std::vector<std::string> RecoveredJournal::list_warnings() const {
   return warnings;
 }
 
+void sync_journal_files(LogFileSystem& file_system) {
+  for (const std::uint64_t number : journal::parse_file_numbers(file_system.list_files())) {
+    if (const auto file = file_system.open_file(journal::format_file_name(number))) {
+      file->sync_data();
+      file->drop_cache();
+    }
+  }
+}
+
 RecoveredJournal recover_journal(LogFileSystem& file_system) {
+  // The asynchronous write of a killed process can outlast that process and its lock on the directory. It
+  // would then add a batch behind the end that recovery has found. It keeps its file open and locked.
   for (const std::uint64_t number : journal::parse_file_numbers(file_system.list_files())) {
     const auto file = file_system.open_file(journal::format_file_name(number));
-    if (!file) continue;
-    // The asynchronous write of a killed process can outlast that process and its lock on the directory. It
-    // would then add a batch behind the end that recovery has found. It keeps its file open and locked.
-    while (file->find_locked_suffix()) std::this_thread::sleep_for(std::chrono::milliseconds{5});
-    file->sync_data();
-    file->drop_cache();
+    while (file && file->find_locked_suffix()) std::this_thread::sleep_for(std::chrono::milliseconds{5});
   }
+  sync_journal_files(file_system);
   return read_journal(file_system, /*is_live=*/false);
 }
 

@@ -21,8 +21,9 @@ struct RecoveredJournal {
   DiskHistory history;
   // One message for each part that is corrupt or missing. A torn write is no damage.
   std::vector<std::string> damage;
-  bool is_copy = false;    // The newest file is not the one that was written.
-  bool is_closed = false;  // The last writer has called Journal::close().
+  bool is_copy = false;             // The newest file is not the one that was written.
+  bool is_closed = false;           // The last writer has called Journal::close().
+  bool has_unsynced_batch = false;  // A live writer has written a later batch.
 
   // For the next writer.
   journal::GenerationTable table;
@@ -32,11 +33,13 @@ struct RecoveredJournal {
   std::vector<std::string> list_warnings() const;
 };
 
-// For a directory without a writer. It waits for the last write of a killed one, and syncs the files, so that
-// the result rests on what the device holds. It changes no file.
+// For the holder of the directory's lock. It waits for the last write of a killed process, and then calls the
+// two functions below. It changes no file.
 RecoveredJournal recover_journal(LogFileSystem& file_system);
-// The same without that wait and those syncs. With `is_live`, a writer may be changing the files. The result
-// can then include a batch that is not synced yet, whose commit marks are true nevertheless.
+// A killed process leaves unsynced sectors. This makes later reads return only what the device holds.
+void sync_journal_files(LogFileSystem& file_system);
+// With `is_live`, a writer may be changing the files. The result then has the batches that it had synced when
+// the read began.
 RecoveredJournal read_journal(LogFileSystem& file_system, bool is_live);
 
 }  // namespace hst::storage

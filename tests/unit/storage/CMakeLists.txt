@@ -1,4 +1,4 @@
 find_package(rapidcheck REQUIRED)
-hst_add_test(storage_test hst_log_repair hst_sim_disk hst_test_support rapidcheck
+hst_add_test(storage_test hst_storage hst_sim_disk hst_test_support rapidcheck
              PROPERTIES ENVIRONMENT ${HST_RAPIDCHECK_ENVIRONMENT})
 target_compile_definitions(storage_test PRIVATE HST_FIXTURE_DIRECTORY="${CMAKE_CURRENT_SOURCE_DIR}")

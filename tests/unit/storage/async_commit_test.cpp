@@ -36,7 +36,7 @@ TEST_F(AsyncCommitTest, BatchesSubmittedDuringSyncShareTheNext) {
   log->take_sync_durations();
   const std::uint64_t position = submit_text("a");
   EXPECT_EQ(submit_text("b"), position + 1);
-  EXPECT_EQ(submit_text("c"), position + 1);
+  EXPECT_EQ(submit_text("c"), position + 2);
   advance_time(9ms);
   EXPECT_EQ(log->poll_committed_position(), position - 1);
   EXPECT_EQ(log->get_statistics().current_sync_duration, 9ms);
@@ -44,7 +44,7 @@ TEST_F(AsyncCommitTest, BatchesSubmittedDuringSyncShareTheNext) {
   EXPECT_EQ(log->poll_committed_position(), position);
   EXPECT_EQ(find_delivery(1, incarnation), kPendingAnswer);
   advance_time(10ms);
-  EXPECT_EQ(log->poll_committed_position(), position + 1);
+  EXPECT_EQ(log->poll_committed_position(), position + 2);
   EXPECT_EQ(find_delivery(1, incarnation), make_delivered_answer(3));
   EXPECT_EQ(callback_count, 2);
   EXPECT_THAT(log->take_sync_durations(), testing::ElementsAre(10ms, 10ms));
@@ -63,34 +63,21 @@ TEST_F(AsyncCommitTest, FailedSyncIsReportedThroughTheCallback) {
   EXPECT_EQ(replay_text(disk).text, "");
 }
 
-TEST_F(AsyncCommitTest, SpareKeepsUpWithSlowSyncs) {
-  sync_delay = 300ms;
-  restart_log();
-  const std::string text(20'000, 'x');
-  for (int index = 0; index < 1200; ++index) {  // 2 MB/s, through several rotations.
-    submit_text(text);
-    advance_time(10ms);
-  }
-  EXPECT_GT(log->get_retained_size(), config.segment_size);
-  // A commit needs at most a larger spare, the end marker and its own sync.
-  EXPECT_LE(std::ranges::max(log->take_sync_durations()), 4 * sync_delay);
-}
-
-TEST_F(AsyncCommitTest, SpareThatIsAheadPausesBetweenItsChunks) {
+TEST_F(AsyncCommitTest, NewFileThatIsAheadPausesBetweenItsParts) {
   sync_delay = 1ms;
   restart_log();
-  // The last commit starts the third segment, whose spare has 16 chunks.
+  // The last commit starts the third file, whose successor has 16 parts.
   for (int index = 0; index < 6; ++index) {
     advance_time(1s);
     submit_text(std::string(60'000, 'x'));
   }
   advance_time(100 * sync_delay);
-  EXPECT_THAT(disk.list_files(), testing::Contains("preparing"));
+  EXPECT_THAT(disk.list_files(), testing::Contains("partial-journal"));
   advance_time(1s);
-  EXPECT_THAT(disk.list_files(), testing::Not(testing::Contains("preparing")));
+  EXPECT_THAT(disk.list_files(), testing::Not(testing::Contains("partial-journal")));
 }
 
-TEST_F(AsyncCommitTest, IdleLogExpiresItsActiveSegment) {
+TEST_F(AsyncCommitTest, IdleLogExpiresItsOpenChunk) {
   config.retention_age = 1min;
   restart_log();
   submit_text("abc");

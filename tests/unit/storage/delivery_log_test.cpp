@@ -45,11 +45,11 @@ TEST_F(DeliveryLogTest, GroupCommitIsOneWriteAndOneSync) {
   for (std::uint64_t connection = 1; connection <= 20; ++connection) append_text(connection, "order");
   log->flush_records();
   log->flush_records();
-  EXPECT_EQ(log->poll_committed_position(), 2);
+  EXPECT_EQ(log->poll_committed_position(), 1);
   EXPECT_EQ(replay_text(disk).record_count, 20);
 }
 
-TEST_F(DeliveryLogTest, StoresRecordLargerThanSegment) {
+TEST_F(DeliveryLogTest, StoresRecordLargerThanJournalFile) {
   const Incarnation incarnation = restart_log();
   const std::string payload(100'000, 'x');
   commit_text(1, payload);
@@ -60,19 +60,19 @@ TEST_F(DeliveryLogTest, StoresRecordLargerThanSegment) {
 }
 
 TEST_F(DeliveryLogTest, RetentionBySizeNeverTurnsDeliveryIntoNothing) {
-  config.retention_size = 4 * config.segment_size;
+  config.retention_size = 16 * config.segment_size;
   const Incarnation incarnation = restart_log();
   const std::uint64_t early_position = log->poll_committed_position();
   commit_text(1, "removed");
-  commit_each_byte(2, std::string(100, 'x'));
+  for (int count = 0; count < 100; ++count) commit_text(2, std::string(1000, 'x'));
   const std::uint64_t late_position = log->poll_committed_position();
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     EXPECT_LE(log->get_retained_size(), config.retention_size);
-    EXPECT_THAT(disk.list_files(), testing::Contains(testing::EndsWith(".segment")).Times(5));
-    EXPECT_THAT(disk.list_files(), testing::AllOf(testing::SizeIs(7), testing::Contains("index"),
-                                                  testing::Contains(testing::StartsWith("expired-"))));
+    std::uint64_t directory_size = 0;
+    for (const auto& [name, image] : disk.take_snapshot()) directory_size += image.bytes.size();
+    EXPECT_LE(directory_size, config.retention_size + 512);
     EXPECT_EQ(find_delivery(1, incarnation, {.first = early_position}), kUnknownAnswer);
-    EXPECT_EQ(find_delivery(2, incarnation, {.first = early_position}), make_delivered_answer(100));
+    EXPECT_EQ(find_delivery(2, incarnation, {.first = early_position}), make_delivered_answer(100'000));
     EXPECT_EQ(find_delivery(3, incarnation, {.first = late_position}), kNothingAnswer);
     restart_log();
     log->flush_records();
@@ -109,31 +109,42 @@ TEST_F(DeliveryLogTest, RejectsInvalidUse) {
   EXPECT_THAT([&] { append_text(1, "a"); }, match_error("close()"));
 }
 
-TEST(RecoverySizeTest, CrashDuringRotationLeavesNoDamageForAnyRecoverySize) {
-  for (std::uint64_t operation_count = 0; operation_count < 30; ++operation_count) {
-    for (std::uint64_t segment_count = 1; segment_count < 8; ++segment_count) {
-      LogHarness harness;
+TEST(DeliveryLogCrashTest, CrashAtEachOperationOfStartCommitAndCloseLosesNothing) {
+  for (std::uint64_t operation_count = 0, is_finished = 0; is_finished == 0; ++operation_count) {
+    SCOPED_TRACE(operation_count);
+    LogHarness harness(operation_count);
+    const Incarnation first = harness.restart_log();
+    harness.commit_each_byte(1, "abcdefg");
+    harness.log.reset();
+    harness.disk.crash_after(operation_count);
+    std::string text = "abcdefg";
+    try {
       harness.restart_log();
-      harness.disk.crash_after(operation_count);
-      EXPECT_THROW(harness.commit_each_byte(1, std::string(30, 'x')), Error);
-      harness.log.reset();
-      harness.disk.clear_faults();
-      harness.restart_log();
-      harness.commit_each_byte(2, std::string(20, 'y'));
-      harness.config.recovery_size = segment_count * harness.config.segment_size;
-      harness.restart_log();
-      EXPECT_THAT(replay_text(harness.disk).damage, testing::IsEmpty())
-          << "operation_count=" << operation_count << " segment_count=" << segment_count;
+      for (int count = 0; count < 12; ++count, text += std::string(500, 'y'))
+        harness.commit_text(2, std::string(500, 'y'));
+      harness.log->close();
+      is_finished = 1;
+    } catch (const Error& error) {
+      EXPECT_THAT(error.what(), testing::HasSubstr("crashed"));
     }
+    harness.log.reset();
+    harness.disk.clear_faults();
+    harness.disk.lose_power();
+    harness.restart_log();
+    EXPECT_EQ(harness.find_delivery(1, first), make_delivered_answer(7));
+    const ReplayedText replayed = replay_text(harness.disk);
+    EXPECT_THAT(replayed.text, testing::AnyOf(text, text + std::string(500, 'y')));
+    EXPECT_THAT(replayed.damage, IsEmpty());
+    EXPECT_THAT(replayed.uncertain_ends, IsEmpty());
   }
 }
 
-TEST(RecoverySizeTest, OlderSegmentsAreUnknownButReplayedAndExpired) {
+TEST(RecoverySizeTest, OlderChunksAreUnknownButReplayedAndExpired) {
   LogHarness harness;
   harness.config.recovery_size = harness.config.segment_size;
   const Incarnation incarnation = harness.restart_log();
   harness.commit_text(1, "old");
-  const std::string text(30, 'x');
+  const std::string text(1000, 'x');
   harness.commit_each_byte(2, text);
   const std::uint64_t position = harness.log->poll_committed_position();
 

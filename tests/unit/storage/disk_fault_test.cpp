@@ -1,44 +1,39 @@
 #include <gtest/gtest-spi.h>
 
-#include "storage/format.h"
+#include "storage/journal/file_format.h"
 #include "tests/unit/storage/log_harness.h"
 
 namespace hst {
 namespace {
 
 using namespace std::chrono_literals;
-using storage::get_segment_name;
 using storage::kSectorSize;
+using storage::journal::format_file_name;
 using testing::IsEmpty;
 using testing::Not;
 using RestoreMode = sim::MemoryDisk::RestoreMode;
 using Snapshot = sim::MemoryDisk::Snapshot;
 
-MutableByteView get_sector(Snapshot& files, std::uint64_t segment_number, std::size_t index) {
-  return MutableByteView(files.at(get_segment_name(segment_number)).bytes)
+MutableByteView get_sector(Snapshot& files, std::uint64_t file_number, std::size_t index) {
+  return MutableByteView(files.at(format_file_name(file_number)).bytes)
       .subspan(index * kSectorSize, kSectorSize);
-}
-
-// Changes the content of a killed node's files and no metadata, as a faulty device does.
-void edit_device(LogHarness& harness, const std::function<void(Snapshot&)>& edit_files) {
-  harness.log.reset();
-  Snapshot files = harness.disk.take_snapshot();
-  edit_files(files);
-  harness.disk.restore_snapshot(files, RestoreMode::kBlockLevel);
 }
 
 TEST(TornWriteTest, EverySubsetOfSectorsResolves) {
   for (unsigned lost_sectors = 0; lost_sectors < 8; ++lost_sectors) {
     SCOPED_TRACE(lost_sectors);
     LogHarness harness;
+    harness.config.segment_size = 8192;
     const Incarnation incarnation = harness.restart_log();
     harness.commit_text(1, "abc");
     Snapshot before = harness.disk.take_snapshot();
-    harness.commit_text(1, std::string(1200, 'x'));  // Sectors 3 to 5.
-    edit_device(harness, [&](Snapshot& files) {
+    harness.commit_text(1, std::string(1200, 'x'));  // Sectors 4 to 6.
+    harness.edit_files([&](Snapshot& files) {
+      // A chunk follows the sync.
+      for (const std::string& name : harness.list_files("chunk-")) files.erase(name);
       for (unsigned index = 0; index < 3; ++index) {
         if ((lost_sectors >> index & 1) == 0) continue;
-        std::ranges::copy(get_sector(before, 1, 3 + index), get_sector(files, 1, 3 + index).begin());
+        std::ranges::copy(get_sector(before, 1, 4 + index), get_sector(files, 1, 4 + index).begin());
       }
     });
     for (int restart_count = 0; restart_count < 2; ++restart_count) {
@@ -85,12 +80,12 @@ TEST(CorruptionTest, ReadErrorDamagesOnlyItsPage) {
     const char* expected_text;
     DeliveryAnswer expected_answer;
   };
-  // A page has eight sectors. The batches of "a" to "p" are in sectors 2 to 17.
+  // A page has eight sectors. The batches of "a" to "p" are in sectors 3 to 18.
   const TestCase test_cases[] = {
-      {"first header copy", 0, "ghijklmnop", kUnknownAnswer},
-      {"middle batch", 9, "abcdefop", kUnknownAnswer},
-      {"last batch", 17, "abcdefghijklmn", kUnknownAnswer},
-      {"filler", 40, "abcdefghijklmnop", make_delivered_answer(16)},
+      {"first header copy", 0, "fghijklmnop", kUnknownAnswer},
+      {"middle batch", 9, "abcdenop", kUnknownAnswer},
+      {"last batch", 17, "abcdefghijklm", kUnknownAnswer},
+      {"unused sector", 40, "abcdefghijklmnop", make_delivered_answer(16)},
   };
   for (const TestCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
@@ -98,12 +93,14 @@ TEST(CorruptionTest, ReadErrorDamagesOnlyItsPage) {
     harness.config.segment_size = 64 << 10;
     const Incarnation incarnation = harness.restart_log();
     harness.commit_each_byte(1, "abcdefghijklmnop");
-    harness.disk.fail_reads_at(get_segment_name(1), test_case.sector_index * kSectorSize);
+    harness.disk.fail_reads_at(format_file_name(1), test_case.sector_index * kSectorSize);
+    harness.log.reset();
+    EXPECT_EQ(replay_text(harness.disk).damage.empty(), test_case.expected_answer != kUnknownAnswer);
     harness.restart_log();
     EXPECT_EQ(harness.find_delivery(1, incarnation), test_case.expected_answer);
     const ReplayedText replayed = replay_text(harness.disk);
     EXPECT_EQ(replayed.text, test_case.expected_text);
-    EXPECT_EQ(replayed.damage.empty(), test_case.expected_answer != kUnknownAnswer);
+    EXPECT_EQ(replayed.uncertain_ends.empty(), test_case.expected_answer != kUnknownAnswer);
   }
 }
 
@@ -113,35 +110,36 @@ TEST(CorruptionTest, DamageToAcknowledgedBatchesIsUnknown) {
     void (*edit_files)(Snapshot&);
     const char* expected_text;
   };
-  // Segments 1 to 3 hold "abcd", "efghi" and "jk"; segment 4 is the spare.
+  // Files 1 to 3 hold "abc", "defgh" and "ij"; file 4 is the spare.
   const TestCase test_cases[] = {
-      {"last header", [](Snapshot& files) { get_sector(files, 3, 2)[20] ^= 1; }, "abcdefghij"},
-      {"last body", [](Snapshot& files) { get_sector(files, 3, 2)[80] ^= 1; }, "abcdefghij"},
-      {"zeroed tail", [](Snapshot& files) { std::ranges::fill(get_sector(files, 3, 2), 0); }, "abcdefghij"},
-      {"misdirected filler",
+      {"last header", [](Snapshot& files) { get_sector(files, 3, 2)[20] ^= 1; }, "abcdefghi"},
+      {"last body", [](Snapshot& files) { get_sector(files, 3, 2)[80] ^= 1; }, "abcdefghi"},
+      {"zeroed tail", [](Snapshot& files) { std::ranges::fill(get_sector(files, 3, 2), 0); }, "abcdefghi"},
+      {"misdirected sector",
        [](Snapshot& files) { std::ranges::copy(get_sector(files, 3, 3), get_sector(files, 3, 2).begin()); },
-       "abcdefghij"},
-      {"middle batch", [](Snapshot& files) { get_sector(files, 2, 2)[80] ^= 1; }, "abcdeghijk"},
-      {"truncated at a batch boundary",
-       [](Snapshot& files) { files.at(get_segment_name(3)).bytes.resize(2 * kSectorSize); }, "abcdefghij"},
-      {"missing middle segment", [](Snapshot& files) { files.erase(get_segment_name(2)); }, "abcdjk"},
-      {"missing last segments",
-       [](Snapshot& files) { files.erase(files.find(get_segment_name(3)), files.end()); }, "abcdefghi"},
-      {"empty last segment", [](Snapshot& files) { files.at(get_segment_name(3)).bytes.clear(); },
        "abcdefghi"},
+      {"middle batch", [](Snapshot& files) { get_sector(files, 2, 2)[80] ^= 1; }, "abcdfghij"},
+      {"truncated at a batch boundary",
+       [](Snapshot& files) { files.at(format_file_name(3)).bytes.resize(2 * kSectorSize); }, "abcdefghi"},
+      {"missing middle file", [](Snapshot& files) { files.erase(format_file_name(2)); }, "abcij"},
+      {"missing last files",
+       [](Snapshot& files) { files.erase(files.find(format_file_name(3)), files.end()); }, "abcdefgh"},
+      {"empty last file", [](Snapshot& files) { files.at(format_file_name(3)).bytes.clear(); }, "abcdefgh"},
   };
   for (const TestCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
     LogHarness harness;
     const Incarnation incarnation = harness.restart_log();
-    harness.commit_each_byte(1, "abcdefghijk");
-    edit_device(harness, test_case.edit_files);
+    harness.commit_each_byte(1, "abcdefghij");
+    harness.edit_files(test_case.edit_files);
     EXPECT_EQ(replay_text(harness.disk).text, test_case.expected_text);
     EXPECT_THAT(replay_text(harness.disk).damage, Not(IsEmpty()));
     for (int restart_count = 0; restart_count < 2; ++restart_count) {
       harness.restart_log();
       EXPECT_EQ(harness.find_delivery(1, incarnation), kUnknownAnswer);
       EXPECT_EQ(harness.find_delivery(2, incarnation), kUnknownAnswer);
+      EXPECT_EQ(replay_text(harness.disk).text, test_case.expected_text);
+      EXPECT_THAT(replay_text(harness.disk).uncertain_ends, Not(IsEmpty()));
     }
   }
 }
@@ -165,18 +163,47 @@ struct DiskFaultTest : testing::Test, LogHarness {
 };
 
 TEST_F(DiskFaultTest, SecondHeaderCopyReplacesFirst) {
-  edit_device(*this, [](Snapshot& files) { get_sector(files, 1, 0)[30] ^= 1; });
+  edit_files([](Snapshot& files) { get_sector(files, 1, 0)[30] ^= 1; });
   restart_log();
   EXPECT_EQ(find_delivery(1, incarnation), make_delivered_answer(3));
 }
 
-TEST_F(DiskFaultTest, NewerFormatVersionIsRefused) {
-  edit_device(*this, [](Snapshot& files) {
-    storage::encode_new_segment({.version = storage::kFormatVersion + 1, .number = 1, .size = 4096}, 0,
-                                get_sector(files, 1, 0));
-  });
-  EXPECT_THAT([&] { restart_log(); },
-              match_error("format version " + std::to_string(storage::kFormatVersion + 1)));
+TEST_F(DiskFaultTest, DamagedChunkNeverTurnsDeliveryIntoNothing) {
+  for (int count = 0; count < 20; ++count) commit_text(2, std::string(1000, 'x'));
+  edit_files([&](Snapshot& files) { files.at(list_files("chunk-").front()).bytes.back() ^= 1; });
+  restart_log();
+  EXPECT_EQ(find_delivery(1, incarnation), kUnknownAnswer);
+  EXPECT_EQ(find_delivery(2, incarnation), make_delivered_answer(20'000));
+  EXPECT_THAT(replay_text(disk).damage, Not(IsEmpty()));
+}
+
+TEST_F(DiskFaultTest, OldJournalBesideNewerChunksIsUnknownAndLosesNoChunk) {
+  Snapshot files = disk.take_snapshot();
+  for (int count = 0; count < 20; ++count) commit_text(1, std::string(1000, 'x'));
+  log.reset();
+  for (const std::string& name : list_files("chunk-")) files[name] = disk.take_snapshot().at(name);
+  disk.restore_snapshot(files, RestoreMode::kBlockLevel);
+  restart_log();
+  EXPECT_EQ(find_delivery(1, incarnation), kUnknownAnswer);
+  EXPECT_GT(replay_text(disk).text.size(), 15'000);
+}
+
+TEST(CorruptionTest, DamageAfterInterruptedStartGivesNoLowOffset) {
+  for (std::uint64_t operation_count = 0; operation_count < 30; ++operation_count) {
+    LogHarness harness;
+    const Incarnation incarnation = harness.restart_log();
+    harness.commit_each_byte(1, "ab");
+    harness.disk.crash_after(operation_count);
+    EXPECT_THROW((harness.restart_log(), harness.commit_each_byte(2, std::string(30, 'x'))), Error);
+    harness.disk.clear_faults();
+    harness.edit_files([](Snapshot& files) {
+      if (files.contains(format_file_name(1))) get_sector(files, 1, 4)[0] ^= 1;
+    });
+    harness.restart_log();
+    EXPECT_THAT(harness.find_delivery(1, incarnation),
+                testing::AnyOf(kUnknownAnswer, make_delivered_answer(2)))
+        << "operation_count=" << operation_count;
+  }
 }
 
 TEST_F(DiskFaultTest, EmptyDiskIsUnknown) {
@@ -220,14 +247,14 @@ TEST_F(DiskFaultTest, ChangeTimeExposesRestoreInPlace) {
   EXPECT_EQ(find_delivery(1, incarnation), kUnknownAnswer);
 }
 
-TEST_F(DiskFaultTest, SuccessorExposesRestoreInPlace) {
+TEST_F(DiskFaultTest, SuccessorsChunksOutliveRestoreInPlace) {
   const Snapshot snapshot = disk.take_snapshot();
   commit_text(1, "def");
   restart_log();
   log.reset();
   disk.restore_snapshot(snapshot, RestoreMode::kInPlace);
   restart_log();
-  EXPECT_EQ(find_delivery(1, incarnation), kUnknownAnswer);
+  EXPECT_EQ(find_delivery(1, incarnation), make_delivered_answer(6));
 }
 
 TEST_F(DiskFaultTest, ClientPositionExposesBlockLevelRestore) {
@@ -248,21 +275,21 @@ TEST_F(DiskFaultTest, ClientPositionDoesNotAffectOtherAnswers) {
   EXPECT_EQ(find_delivery(1, incarnation), make_delivered_answer(3));
 }
 
-TEST_F(DiskFaultTest, FullDiskFailsAfterPrewrittenSpaceAndLosesNothing) {
+TEST_F(DiskFaultTest, FullDiskFailsOnceTheJournalIsFullAndLosesNothing) {
   disk.set_full(true);
   EXPECT_THAT([&] { commit_each_byte(1, "defghijklmnop"); }, match_error("no space"));
   EXPECT_THAT([&] { restart_log(); }, match_error("no space"));
   disk.set_full(false);
   restart_log();
-  EXPECT_EQ(replay_text(disk).text, "abcdefghijk");
-  EXPECT_EQ(find_delivery(1, incarnation), make_delivered_answer(11));
+  EXPECT_EQ(replay_text(disk).text, "abcdefghij");
+  EXPECT_EQ(find_delivery(1, incarnation), make_delivered_answer(10));
 }
 
 TEST_F(DiskFaultTest, FullDiskIsHarmlessIfClearedBeforeRotation) {
   disk.set_full(true);
-  commit_each_byte(1, "defghijk");
+  commit_each_byte(1, "defghij");
   disk.set_full(false);
-  commit_each_byte(1, "lmnop");
+  commit_each_byte(1, "klmnop");
   EXPECT_EQ(replay_text(disk).text, "abcdefghijklmnop");
 }
 

@@ -1,8 +1,8 @@
-#include "storage/extent_map.h"
+#include "storage/migration/extent_map.h"
 
 #include <gtest/gtest.h>
 
-namespace hst::storage {
+namespace hst::storage::segments {
 namespace {
 
 // A repair sends a part twice if it has planned from an inventory that predates the first copy.
@@ -23,4 +23,4 @@ TEST(ExtentMapTest, FindsEveryEntryAfterOverlappingAppends) {
 }
 
 }  // namespace
-}  // namespace hst::storage
+}  // namespace hst::storage::segments

@@ -1,7 +1,4 @@
 // What a start removes when the disk is full, or nearly so.
-#include <gtest/gtest-spi.h>
-
-#include "storage/expiry_mark.h"
 #include "storage/forwarding_file_system.h"
 #include "tests/unit/storage/group_harness.h"
 
@@ -10,7 +7,7 @@ namespace {
 
 using namespace std::chrono_literals;
 
-// While `is_full` is set, it creates no file, like XFS. The expiry of a segment clears that.
+// While `is_full` is set, it creates no file, like XFS. The expiry of a chunk clears that.
 struct FullFileSystem final : storage::ForwardingFileSystem {
   using ForwardingFileSystem::ForwardingFileSystem;
 
@@ -22,26 +19,20 @@ struct FullFileSystem final : storage::ForwardingFileSystem {
     ForwardingFileSystem::expire_file(name);
     is_full = false;
   }
-  std::uint64_t get_available_size() const override { return is_full ? 0 : available_size; }
+  std::uint64_t get_available_size() const override { return is_full ? 0 : UINT64_MAX; }
 
   bool is_full = false;
-  std::uint64_t available_size = UINT64_MAX;
 };
 
-// The first segments have an open generation, and the next 20 a closed one.
 struct FullDiskStartTest : testing::Test {
   FullDiskStartTest() {
-    node.group.emplace(file_system, node.config, node.name, node);
+    node.group.emplace(file_system, node.config, node.name);
     node.group->open_generation({kOtherLog, 1}, 0, {node.name});
     node.append_each_byte({kOtherLog, 1}, 0, "open");
-    node.write_closed_generation({kLog, 1}, 0, std::string(100, 'x'));
-  }
-
-  void restart_with_retention() {
+    node.write_chunk({kLog, 1}, 0, "old");
+    now += 1h;
+    node.write_chunk({kLog, 1}, 3, "new");
     node.group.reset();
-    now += 2s;
-    node.config.retention_age = 1s;
-    node.group.emplace(file_system, node.config, node.name, node);
   }
 
   TimePoint now;
@@ -49,30 +40,26 @@ struct FullDiskStartTest : testing::Test {
   GroupHarness node;
 };
 
-TEST_F(FullDiskStartTest, RemovesASegmentBeforeItCreatesAFile) {
+TEST_F(FullDiskStartTest, RemovesDueChunksBeforeItCreatesAFile) {
   file_system.is_full = true;
-  ASSERT_NO_THROW(restart_with_retention());
+  node.config.retention_age = 1min;
+  ASSERT_NO_THROW(node.group.emplace(file_system, node.config, node.name));
   EXPECT_EQ(get_text(node.group->take_recovered_generations().at(0).entries), "open");
-  EXPECT_THAT(file_system.list_files(), testing::Contains("overdue-1"));
-  EXPECT_THAT(file_system.list_files(), testing::Contains(testing::StartsWith("expired-")).Times(1));
+  const ReplayedText replayed = replay_text(file_system);
+  EXPECT_EQ(replayed.text, "new");
+  EXPECT_TRUE(replayed.is_prefix_removed);
 }
 
-// An expected failure: an earlier release leaves no expiry mark that the start could rename.
-TEST_F(FullDiskStartTest, StartsOnTheDirectoryOfAnEarlierRelease) {
-  storage::remove_expiry_marks(file_system, std::nullopt);
+TEST_F(FullDiskStartTest, RemovesNoChunkThatIsNotDue) {
   file_system.is_full = true;
-  EXPECT_NONFATAL_FAILURE(EXPECT_NO_THROW(restart_with_retention()), "no space for expired-");
+  EXPECT_THAT([&] { node.group.emplace(file_system, node.config, node.name); }, match_error("no space"));
+  EXPECT_EQ(replay_text(file_system).text, "oldnew");
 }
 
-TEST_F(FullDiskStartTest, FreesTheSpaceForTheRewriteOfAWholeOpenGeneration) {
-  constexpr std::uint64_t kSegmentCount = 12;
-  const std::string payload(kSegmentCount * node.config.segment_size, 'y');
-  node.group->append_entry({kOtherLog, 1}, 4, view_entry(make_entry(payload)));
-  node.group->flush_changes();
-  file_system.available_size = 8 * node.config.segment_size;
-  restart_with_retention();
-  for (std::uint64_t number = 3; number < 3 + kSegmentCount; ++number)
-    EXPECT_FALSE(file_system.find_inode(storage::get_segment_name(number))) << number;
+TEST_F(FullDiskStartTest, LeavesRetentionToTheControllerIfThereIsSpace) {
+  node.config.retention_age = 1min;
+  node.group.emplace(file_system, node.config, node.name);
+  EXPECT_EQ(replay_text(file_system).text, "oldnew");
 }
 
 }  // namespace

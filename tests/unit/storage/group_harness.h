@@ -28,15 +28,14 @@ inline std::string get_text(const std::vector<storage::Entry>& entries) {
 }
 
 // One node's GroupStorage on a memory disk, in place of replication. It can also run a DeliveryLog there.
-struct GroupHarness : LogHarness, storage::EntryCache {
+struct GroupHarness : LogHarness {
   explicit GroupHarness(std::string node_name = "a", std::uint64_t seed = 1)
       : LogHarness(seed), name(std::move(node_name)) {}
-  virtual ~GroupHarness() = default;
 
   // Kills the running process, if there is one.
   void restart_storage() {
     log.reset();
-    group.emplace(disk, config, name, *this);
+    group.emplace(disk, config, name);
   }
 
   // One entry and one sync for each byte.
@@ -47,42 +46,41 @@ struct GroupHarness : LogHarness, storage::EntryCache {
     }
   }
 
-  void write_closed_generation(storage::GenerationId id, std::uint64_t index, std::string_view text,
-                               const std::vector<std::string>& member_names = {"a", "b", "c"}) {
-    group->open_generation(id, index, member_names);
-    append_each_byte(id, index, text);
-    group->mark_committed(id, index + text.size());
-    group->release_generation(id);
+  // One entry for each byte, and then a seal if `is_sealed`.
+  void write_chunk(storage::GenerationId id, std::uint64_t index, std::string_view text,
+                   const std::string& owner_name = "a", bool is_sealed = false) {
+    storage::ChunkStore& chunks = group->get_chunks();
+    for (const char& byte : text) {
+      storage::Entry entry = make_entry({&byte, 1});
+      entry.time = group->get_time();
+      chunks.append_entry(id, owner_name, index++, view_entry(entry));
+    }
+    if (is_sealed)
+      chunks.append_entry(id, owner_name, index, view_entry(storage::make_seal_entry(0, false, {})));
+    chunks.close_log(id.log);
     group->flush_changes();
   }
 
-  // The committed entries from `index` to the first gap.
+  // The payloads in the chunks, from `index` to the first gap.
   std::string read_text(Incarnation id, std::uint64_t index = 0) {
     std::string text;
-    while (auto read = get_source().start_read(id, index)) {
-      disk.run_due_workers();
-      const std::vector<storage::Entry> entries = read->get();
-      if (entries.empty()) break;
-      index += entries.size();
-      text += get_text(entries);
+    while (auto read = group->get_chunks().start_read(
+               id, index, [](storage::ChunkEntries entries) { return entries; })) {
+      group->flush_changes();
+      const storage::ChunkEntries entries = read->get();
+      if (entries.is_empty()) break;
+      entries.visit_entries([&](std::uint64_t, const storage::EntryView& entry) {
+        storage::visit_entry_records(entry, [&](std::uint64_t, const storage::Record& record) {
+          if (const auto* delivery = std::get_if<DeliveryRecord>(&record)) text += to_text(delivery->payload);
+        });
+        return true;
+      });
+      index = entries.range.end;
     }
     return text;
   }
 
-  LogSource& get_source() { return group ? group->get_source() : log->get_source(); }
-
-  storage::IndexRange get_committed_range(Incarnation id) const override {
-    return {0, id == kLog ? cached_entries.size() : 0};
-  }
-  storage::EntryView get_entry(Incarnation, std::uint64_t index) const override {
-    return view_entry(cached_entries.at(index));
-  }
-
-  storage::MemberStatus get_member_status(Incarnation) const override { return {1, 3, is_original}; }
-
   const std::string name;
-  bool is_original = true;
-  std::vector<storage::Entry> cached_entries;  // Of kLog.
   std::optional<storage::GroupStorage> group;
 };
 

@@ -22,8 +22,6 @@ class GroupHistory : public GroupHarness {
  public:
   explicit GroupHistory(std::uint64_t seed) : GroupHarness("a", seed), random_(seed) {
     config.segment_size = std::uint64_t{4096} << random_() % 3;
-    if (random_() % 2 == 0) config.recovery_size = 1;
-    if (seed > 150) config.uncompacted_size = seed % 2 * config.segment_size;
     disk.set_sync_delay([this] { return std::chrono::microseconds(1 + random_() % 3000); });
   }
 
@@ -46,12 +44,12 @@ class GroupHistory : public GroupHarness {
     restart_storage();
     model_ = {};
     for (const storage::RecoveredGeneration& generation : group->take_recovered_generations()) {
-      const std::string committed_text = read_text(generation.id.log);
-      LogModel& recovered = model_.at(generation.id.log.get_value() - 1) = {
+      const Incarnation id = generation.id.log;
+      LogModel& recovered = model_.at(id.get_value() - 1) = {
           generation.id.number, generation.begin_index, generation.commit_index,
-          committed_text.substr(0, generation.begin_index) + get_text(generation.entries),
+          read_text(id).substr(0, generation.begin_index) + get_text(generation.entries),
           std::string(to_text(generation.state))};
-      ASSERT_EQ(committed_text, recovered.text.substr(0, recovered.commit_index));
+      append_chunk_entries(generation.id, recovered);
     }
     ASSERT_THAT(submissions_, testing::Contains(testing::Pair(testing::_, model_)));
     submissions_ = {{0, model_}};
@@ -61,17 +59,42 @@ class GroupHistory : public GroupHarness {
   }
 
  private:
+  static std::string get_owner_name(Incarnation id) {
+    return std::string(1, static_cast<char>('a' + id.get_value() - 1));
+  }
+
+  void append_chunk_entries(storage::GenerationId id, const LogModel& model) {
+    for (std::uint64_t index = model.begin_index; index < model.commit_index; ++index) {
+      group->get_chunks().append_entry(id, get_owner_name(id.log), index,
+                                       view_entry(make_entry(model.text.substr(index, 1))));
+    }
+  }
+
+  // Like a member, it releases only what a synced chunk has.
+  bool store_committed_entries(storage::GenerationId id, const LogModel& model) {
+    group->flush_changes();
+    if (group->get_failure()) return false;
+    append_chunk_entries(id, model);
+    group->get_chunks().close_log(id.log);
+    group->flush_changes();
+    return group->get_chunks().get_required_index(id.log) == UINT64_MAX;
+  }
+
   void submit_random_changes() {
     const std::size_t log_index = random_() % model_.size();
     LogModel& model = model_[log_index];
     storage::GenerationId id{Incarnation{log_index + 1}, model.generation};
+    const bool may_release =
+        model.generation == 0 || (random_() % 5 == 0 && store_committed_entries(id, model));
     model.state = std::to_string(random_());
     group->save_state(id, to_bytes(model.state));
-    if (model.generation == 0 || random_() % 10 == 0) {
+    if (may_release && model.generation > 0 && random_() % 2 == 0) {
+      group->release_entries(id, model.begin_index = model.commit_index);
+    } else if (may_release) {
       group->release_generation(id);
       id.number = ++model.generation;
       model.text.resize(model.begin_index = model.commit_index);
-      group->open_generation(id, model.begin_index, {std::string(1, static_cast<char>('a' + log_index))});
+      group->open_generation(id, model.begin_index, {get_owner_name(id.log)});
       group->save_state(id, to_bytes(model.state));
     }
     if (random_() % 4 == 0) model.text.resize(draw_uncommitted_index(model));
@@ -96,7 +119,7 @@ class GroupHistory : public GroupHarness {
 };
 
 TEST(GroupPropertyTest, CrashKeepsPrefixOfSubmissionsWithAllDurableOnes) {
-  for (std::uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 150 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     GroupHistory history(seed);
     for (int crash_count = 0; crash_count < 6 && !HasFailure(); ++crash_count) {

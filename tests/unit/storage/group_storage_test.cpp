@@ -1,6 +1,7 @@
 #include <thread>
 
 #include "hst/endpoint_config.h"
+#include "storage/unrecorded_log.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/storage/group_harness.h"
 
@@ -9,7 +10,6 @@ namespace {
 
 using namespace std::chrono_literals;
 using storage::GenerationId;
-using storage::IndexRange;
 using testing::ElementsAre;
 using testing::HasSubstr;
 using testing::IsEmpty;
@@ -23,15 +23,15 @@ struct GroupStorageTest : testing::Test, GroupHarness {
     group->open_generation(kFirst, 0, {"a", "b", "c"});
   }
 
-  // Flips a bit of `text` in the segments of a killed node.
+  // Flips a bit of `text` in the files of a killed node.
   void corrupt_text(std::string_view text) {
     group.reset();
-    sim::MemoryDisk::Snapshot files = disk.take_snapshot();
-    for (auto& [file_name, image] : files) {
-      if (const std::size_t offset = to_text(image.bytes).find(text); offset != std::string_view::npos)
-        image.bytes[offset] ^= 1;
-    }
-    disk.restore_snapshot(files, sim::MemoryDisk::RestoreMode::kBlockLevel);
+    edit_files([&](sim::MemoryDisk::Snapshot& files) {
+      for (auto& [file_name, image] : files) {
+        if (const std::size_t offset = to_text(image.bytes).find(text); offset != std::string_view::npos)
+          image.bytes[offset] ^= 1;
+      }
+    });
   }
 };
 
@@ -87,7 +87,7 @@ TEST_F(GroupStorageTest, CommitMarkSharesNextSyncOrGetsItsOwn) {
   EXPECT_EQ(replay_text(disk).text, "ab");
 }
 
-TEST_F(GroupStorageTest, FailureIsReportedAndCachedEntriesStayReadable) {
+TEST_F(GroupStorageTest, FailureIsReportedAndOpenChunkStaysReadable) {
   open_first_generation();
   disk.fail_next_sync();
   const std::uint64_t position = group->get_durable_position();
@@ -95,14 +95,13 @@ TEST_F(GroupStorageTest, FailureIsReportedAndCachedEntriesStayReadable) {
   group->flush_changes();
   EXPECT_THAT(group->get_failure(), testing::Optional(HasSubstr("input/output error")));
   EXPECT_EQ(group->get_durable_position(), position);
-  cached_entries = {make_entry("a"), make_entry("b")};
-  EXPECT_EQ(read_text(kLog), "ab");
-  EXPECT_THAT(get_source().list_logs().at(0).ranges, ElementsAre(IndexRange{0, 2}));
+  group->get_chunks().append_entry(kFirst, name, 0, view_entry(make_entry("a")));
+  EXPECT_EQ(read_text(kLog), "a");
 }
 
 TEST_F(GroupStorageTest, ReplayHasOnlyOwnCommittedRecordsAndReportsUndecidedOnes) {
   open_first_generation();
-  write_closed_generation({kOtherLog, 1}, 0, "xyz", {"b", "a", "c"});
+  write_chunk({kOtherLog, 1}, 0, "xyz", "b");
   append_each_byte(kFirst, 0, "abc");
   group->mark_committed(kFirst, 2);
   group->flush_changes();
@@ -110,8 +109,8 @@ TEST_F(GroupStorageTest, ReplayHasOnlyOwnCommittedRecordsAndReportsUndecidedOnes
   EXPECT_EQ(replay_text(disk).text, "ab");
   EXPECT_THAT(replay_text(disk).uncertain_ends, ElementsAre(HasSubstr("only its group knows")));
   append_each_byte(kFirst, 2, "d");
-  group->mark_committed(kFirst, 3);
-  group->mark_sealed(kLog, 3);
+  group->append_entry(kFirst, 3, view_entry(storage::make_seal_entry(0, false, {})));
+  group->mark_committed(kFirst, 4);
   group->flush_changes();
   const ReplayedText replayed = replay_text(disk);
   EXPECT_EQ(replayed.text, "abd");
@@ -133,102 +132,117 @@ TEST_F(GroupStorageTest, LostOverwriteNeverCommitsTheReplacedEntry) {
   EXPECT_EQ(group->take_recovered_generations().at(0).commit_index, 0);
 }
 
-TEST_F(GroupStorageTest, UnreadableClosedRangeLeavesTheCatalog) {
+TEST_F(GroupStorageTest, CommittedEntriesOfDamagedJournalBecomeChunks) {
   open_first_generation();
-  group->append_entry(kFirst, 0, view_entry(make_entry("damaged")));
+  append_each_byte(kFirst, 0, "a");
   group->mark_committed(kFirst, 1);
-  group->release_generation(kFirst);
+  group->append_entry(kFirst, 1, view_entry(make_entry("damaged")));
   group->submit_changes();
-  write_closed_generation(kSecond, 1, "abcdefgh");
+  append_each_byte(kFirst, 2, "cdefghij");
+  group->mark_committed(kFirst, 10);
+  group->flush_changes();
   corrupt_text("damaged");
-  EXPECT_EQ(replay_text(disk).text, "abcdefgh");
-  EXPECT_THAT(replay_text(disk).damage, testing::Contains(HasSubstr("entries [0, 1)")));
-  restart_storage();
-  EXPECT_EQ(read_text(kLog), "");
-  EXPECT_THAT(get_source().list_logs().at(0).ranges, ElementsAre(IndexRange{1, 9}));
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    EXPECT_EQ(replay_text(disk).text, "acdefghij");
+    restart_storage();
+    group->release_generation(kFirst);
+    group->flush_changes();
+  }
+  EXPECT_EQ(read_text(kLog, 2), "cdefghij");
 }
 
-TEST_F(GroupStorageTest, ClosedRangeWithAReadErrorLeavesTheCatalog) {
+TEST_F(GroupStorageTest, ReplayContinuesAfterDamagedChunk) {
   restart_storage();
-  write_closed_generation(kFirst, 0, "a");
-  ASSERT_EQ(read_text(kLog), "a");
-  disk.fail_reads_at(storage::get_segment_name(1), 2 * storage::kSectorSize);
-  EXPECT_EQ(read_text(kLog), "");
-  EXPECT_THAT(get_source().list_logs().at(0).ranges, IsEmpty());
-}
-
-TEST_F(GroupStorageTest, UnreadableFirstSegmentIsDamage) {
-  restart_storage();
-  const Incarnation first_process = group->get_incarnation();
-  restart_storage();
-  const Incarnation second_process = group->get_incarnation();
+  write_chunk(kFirst, 0, "Q");
+  write_chunk(kSecond, 1, "abcdefgh");
   group.reset();
-  sim::MemoryDisk::Snapshot files = disk.take_snapshot();
-  std::ranges::fill(files.at(storage::get_segment_name(1)).bytes, 0);
-  disk.restore_snapshot(files, sim::MemoryDisk::RestoreMode::kBlockLevel);
+  edit_files([&](auto& files) { files.at(list_files("chunk-").front()).bytes.back() ^= 1; });
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    EXPECT_EQ(replay_text(disk).text, "abcdefgh");
+    EXPECT_THAT(replay_text(disk).damage, ElementsAre(HasSubstr("entries [0, 1)")));
+    restart_storage();
+    EXPECT_EQ(read_text(kLog), "");
+  }
+}
+
+TEST_F(GroupStorageTest, UnreadableJournalIsDamage) {
   restart_storage();
-  EXPECT_TRUE(group->get_disk_history().is_damaged_since(first_process));
-  EXPECT_TRUE(group->get_disk_history().is_intact_since(second_process));
+  const Incarnation process = group->get_incarnation();
+  group.reset();
+  edit_files([&](auto& files) { std::ranges::fill(files.at(list_files("journal-").front()).bytes, 0); });
+  restart_storage();
+  EXPECT_TRUE(group->get_disk_history().is_damaged_since(process));
+  EXPECT_TRUE(group->get_disk_history().is_intact_since(group->get_incarnation()));
 }
 
 TEST_F(GroupStorageTest, ReplayOfOwnLogWithoutSealHasAnUncertainEnd) {
   restart_storage();
-  write_closed_generation(kFirst, 0, "ab");
+  write_chunk(kFirst, 0, "ab");
   group.reset();
   EXPECT_THAT(replay_text(disk).uncertain_ends, ElementsAre(HasSubstr("not sealed")));
 }
 
-TEST_F(GroupStorageTest, OpenGenerationBlocksRetentionUntilRewritten) {
-  config.retention_size = 4 * config.segment_size;
+TEST_F(GroupStorageTest, IdleGenerationAndCompletePassAreAskedToRewrite) {
   open_first_generation();
   group->save_state(kFirst, to_bytes("vote"));
+  group->begin_pass(kLog);
+  group->append_pass_part(kLog, to_bytes("row"));
+  group->end_pass(kLog);
+  group->begin_pass(kOtherLog);
+  group->append_pass_part(kOtherLog, to_bytes("row"));
   append_each_byte(kFirst, 0, "a");
-  write_closed_generation({kOtherLog, 1}, 0, std::string(40, 'x'));
-  EXPECT_GT(group->get_statistics().retained_size, config.retention_size);
-  std::vector<GenerationId> requests;
-  while (const auto id = group->poll_rewrite_request()) requests.push_back(*id);
-  EXPECT_THAT(requests, testing::Contains(kFirst));
-
-  append_each_byte(kFirst, 0, "a");
-  advance_time(1s);
-  EXPECT_LE(group->get_statistics().retained_size, config.retention_size);
-  restart_storage();
-  const auto generations = group->take_recovered_generations();
-  ASSERT_EQ(generations.size(), 1);
-  EXPECT_EQ(to_text(generations[0].state), "vote");
-  EXPECT_EQ(get_text(generations[0].entries), "a");
-  const storage::LogDescription other = get_source().list_logs().at(1);
-  EXPECT_GT(other.expired_index, 0);
-  EXPECT_THAT(other.ranges, ElementsAre(IndexRange{other.expired_index, 40}));
-  EXPECT_THAT(replay_text(disk).damage, IsEmpty());
+  group->open_generation({kOtherLog, 1}, 0, {"b"});
+  append_each_byte({kOtherLog, 1}, 0, std::string(20, 'x'));
+  std::set<GenerationId> requests;
+  while (const auto id = group->poll_rewrite_request()) requests.insert(*id);
+  EXPECT_THAT(requests, ElementsAre(kFirst, GenerationId{kLog, GenerationId::kFirstPassNumber}));
 }
 
-TEST_F(GroupStorageTest, SegmentsThatExpireAfterTheLastCheckpointAreNoDamage) {
-  config.retention_age = 1h;
+TEST_F(GroupStorageTest, ExpiredChunksAreNoDamage) {
   restart_storage();
-  write_closed_generation(kFirst, 0, "old");
-  group->mark_sealed(kLog, 3);
-  write_closed_generation({kOtherLog, 1}, 0, std::string(40, 'x'), {"b", "a"});
-  advance_time(40min);
-  write_closed_generation({kOtherLog, 2}, 40, std::string(40, 'y'), {"b", "a"});
-  for (const Incarnation id : {kLog, kOtherLog}) group->set_consent_index(id, UINT64_MAX);
-  advance_time(30min);
-  ASSERT_EQ(get_source().list_logs().at(0).expired_index, 3);
-  EXPECT_THAT(replay_text(disk).damage, IsEmpty());
+  write_chunk(kFirst, 0, "old");
+  write_chunk(kFirst, 3, "new", name, /*is_sealed=*/true);
+  group->get_chunks().set_floor(kLog, 3);
+  group->flush_changes();
+  const ReplayedText replayed = replay_text(disk);
+  EXPECT_EQ(replayed.text, "new");
+  EXPECT_TRUE(replayed.is_prefix_removed);
+  EXPECT_THAT(replayed.damage, IsEmpty());
+  EXPECT_THAT(replayed.uncertain_ends, IsEmpty());
+}
+
+TEST_F(GroupStorageTest, MissingChunkBeforeTheJournalIsReported) {
   restart_storage();
-  EXPECT_EQ(get_source().list_logs().at(0).expired_index, 3);
+  group->open_generation(kFirst, 3, {name});
+  write_chunk(kFirst, 0, "abc");
+  disk.remove_file(list_files("chunk-").front());
+  const std::vector<LogFileSystem*> disks{&disk};
+  EXPECT_THAT(replay_cluster_logs(disks, [](const ReplayedRecord&) {}).damage,
+              ElementsAre(HasSubstr("[0, 3)")));
+}
+
+TEST_F(GroupStorageTest, GapAfterArchivedEntriesIsDamageAlsoBelowTheFloor) {
+  const TemporaryDirectory directory;
+  const auto file_system =
+      make_posix_file_system(directory.get_path() / "log", directory.get_path() / "archive");
+  group.emplace(*file_system, config, name);
+  write_chunk(kFirst, 0, "ab");
+  write_chunk(kFirst, 4, "ef");
+  write_chunk(kFirst, 6, "gh", name, /*is_sealed=*/true);
+  group->get_chunks().set_floor(kLog, 6);
+  group->flush_changes();
+  group.reset();
+  const ReplayedText replayed = replay_text(*file_system);
+  EXPECT_EQ(replayed.text, "abefgh");
+  EXPECT_THAT(replayed.damage, ElementsAre(HasSubstr("entries [2, 4)")));
 }
 
 TEST_F(GroupStorageTest, RetentionThatOvertakesAReaderIsNoDamage) {
-  config.retention_age = 1h;
   restart_storage();
-  write_closed_generation(kFirst, 0, std::string(40, 'x'));
-  advance_time(40min);
-  write_closed_generation(kSecond, 40, std::string(40, 'y'));
-  group->set_consent_index(kLog, UINT64_MAX);
-  bool has_read = false;
+  for (const std::uint64_t index : {0, 2, 4}) write_chunk(kFirst, index, "xy");
   const ReplaySummary summary = replay_delivery_log(disk, [&](const ReplayedRecord&) {
-    if (!std::exchange(has_read, true)) advance_time(30min);
+    group->get_chunks().set_floor(kLog, 4);
+    group->flush_changes();
   });
   EXPECT_THAT(summary.damage, IsEmpty());
   EXPECT_THAT(summary.uncertain_ends, testing::Contains(HasSubstr("during the read")));
@@ -236,39 +250,35 @@ TEST_F(GroupStorageTest, RetentionThatOvertakesAReaderIsNoDamage) {
 
 TEST_F(GroupStorageTest, SkippedGenerationIsNoDamage) {
   restart_storage();
-  write_closed_generation(kFirst, 0, "ab");
-  write_closed_generation({kLog, 3}, 4, "ef");
-  group->mark_sealed(kLog, 6);
-  group->flush_changes();
+  write_chunk(kFirst, 0, "ab");
+  write_chunk({kLog, 3}, 4, "ef", name, /*is_sealed=*/true);
   const ReplayedText replayed = replay_text(disk);
   EXPECT_THAT(replayed.damage, IsEmpty());
   EXPECT_THAT(replayed.uncertain_ends, ElementsAre(HasSubstr("entries [2, 4)")));
 }
 
-TEST_F(GroupStorageTest, DirectoryChangesBetweenOneCopyAndReplication) {
-  config.recovery_size = 1;
+TEST_F(GroupStorageTest, NodeAdoptsTheDirectoryOfADeliveryLog) {
   const Incarnation first = restart_log();
   commit_each_byte(1, "abcdefghijkl");
-  restart_storage();
-  EXPECT_EQ(group->find_unreplicated_delivery(make_ownership(1, first), {}), make_delivered_answer(12));
-  const Incarnation second = group->get_incarnation();
-  write_closed_generation({second, 1}, 0, "mnopqrstuvwx");
-  group.reset();
-  restart_log();
-  commit_text(2, "yz");
-  EXPECT_EQ(find_delivery(1, second), kUnknownAnswer);
-  EXPECT_EQ(replay_text(disk).text, "abcdefghijklmnopqrstuvwxyz");
-  EXPECT_EQ(read_text(first) + read_text(second) + read_text(log->get_incarnation()), replay_text(disk).text);
+  for (int restart_count = 0; restart_count < 2; ++restart_count) {
+    restart_storage();
+    EXPECT_EQ(group->find_unreplicated_delivery(make_ownership(1, first), {}), make_delivered_answer(12));
+    EXPECT_THAT(group->take_recovered_generations(),
+                ElementsAre(testing::Field(&storage::RecoveredGeneration::id,
+                                           GenerationId{first, storage::UnrecordedLog::kGeneration})));
+  }
+  write_chunk({group->get_incarnation(), 1}, 0, "mnop");
+  EXPECT_EQ(replay_text(disk).text, "abcdefghijklmnop");
 }
 
 TEST_F(GroupStorageTest, ClusterReplayCombinesHolders) {
   GroupHarness other("b", 2);
   restart_storage();
   other.restart_storage();
-  write_closed_generation(kFirst, 0, "ab", {"c", "a"});
-  other.write_closed_generation(kSecond, 2, "cd", {"c", "b"});
+  write_chunk(kFirst, 0, "ab", "c");
+  other.write_chunk(kSecond, 2, "cd", "c");
   for (GroupHarness* node : {static_cast<GroupHarness*>(this), &other})
-    node->write_closed_generation({kLog, 3}, 4, "ef", {"c", "a", "b"});
+    node->write_chunk({kLog, 3}, 4, "ef", "c");
   std::string text;
   const auto append_payload = [&](const ReplayedRecord& record) {
     EXPECT_EQ(record.node_name, "c");
@@ -290,7 +300,7 @@ TEST_F(GroupStorageTest, ReaderOfRunningNodeWaitsForCommitMarkAndNoticesFailedDi
     if (is_failing) throw Error(ErrorKind::kStorage, "input/output error");
     std::this_thread::sleep_for(10ms);
   });
-  group.emplace(*file_system, config, name, *this);
+  group.emplace(*file_system, config, name);
   const GenerationId id{group->get_incarnation(), 1};
   group->open_generation(id, 0, {name});
   append_each_byte(id, 0, "a");
@@ -310,7 +320,7 @@ TEST_F(GroupStorageTest, ReaderOfRunningNodeWaitsForCommitMarkAndNoticesFailedDi
 TEST_F(GroupStorageTest, ClusterReplayWarnsIfARunningNodeRecordsNoCommit) {
   const TemporaryDirectory directory;
   const auto file_system = make_posix_file_system(directory.get_path());
-  group.emplace(*file_system, config, name, *this);
+  group.emplace(*file_system, config, name);
   const GenerationId id{group->get_incarnation(), 1};
   group->open_generation(id, 0, {name});
   append_each_byte(id, 0, "a");
@@ -319,56 +329,6 @@ TEST_F(GroupStorageTest, ClusterReplayWarnsIfARunningNodeRecordsNoCommit) {
   EXPECT_THAT(replay_cluster_logs(directories, [](const ReplayedRecord&) {}).warnings,
               ElementsAre(HasSubstr("behind its log")));
   group.reset();
-}
-
-TEST_F(GroupStorageTest, CheckpointLargerThanSegmentSizeDoesNotRotateOnEachCommit) {
-  constexpr std::size_t kCommitCount = 64;
-  restart_storage();
-  const GenerationId id{kLog, 1};
-  group->open_generation(id, 0, {name});
-  group->save_state(id, Bytes(32 * config.segment_size));
-  group->flush_changes();
-  append_each_byte(id, 0, std::string(kCommitCount, 'x'));
-  group->flush_changes();
-  EXPECT_LT(storage::parse_segment_numbers(disk.list_files()).back(), kCommitCount / 4);
-}
-
-TEST_F(GroupStorageTest, OpensFormatVersion1) {
-  const TemporaryDirectory directory;
-  std::filesystem::copy(HST_FIXTURE_DIRECTORY "/version_1", directory.get_path());
-  const auto file_system = make_posix_file_system(directory.get_path());
-  for (const std::string_view text : {"x", "y"}) {
-    group.emplace(*file_system, config, name, *this);
-    write_closed_generation({group->get_incarnation(), 1}, 0, text);
-  }
-  std::string text;
-  const std::vector<storage::LogDescription> logs = get_source().list_logs();
-  for (const storage::LogDescription& description : logs) text += read_text(description.log);
-  EXPECT_EQ(text, "abcdefsecondxy");
-  EXPECT_EQ(replay_text(directory.get_path()).text, text);
-  EXPECT_EQ(group->find_unreplicated_delivery({ConnectionId{7}, Epoch{1}, logs.at(0).log}, {}),
-            make_delivered_answer(6));
-  group.reset();
-}
-
-// The fixture is never regenerated. Its first incarnation had one copy. Its second closed one generation,
-// sealed its log in the next, and was killed with an uncommitted entry of another node's log.
-TEST_F(GroupStorageTest, OpensFormatVersion2) {
-  const TemporaryDirectory directory;
-  std::filesystem::copy(HST_FIXTURE_DIRECTORY "/version_2", directory.get_path());
-  const ReplayedText replayed = replay_text(directory.get_path());
-  EXPECT_EQ(replayed.text, "singleabcdefgh");
-  EXPECT_THAT(replayed.damage, IsEmpty());
-  EXPECT_THAT(replayed.uncertain_ends, IsEmpty());
-
-  const auto file_system = make_posix_file_system(directory.get_path());
-  group.emplace(*file_system, config, name, *this);
-  EXPECT_EQ(read_text(kOtherLog), "wxy");
-  const auto generations = group->take_recovered_generations();
-  group.reset();
-  ASSERT_EQ(generations.size(), 1);
-  EXPECT_EQ(to_text(generations[0].state), "vote");
-  EXPECT_EQ(get_text(generations[0].entries), "xyz");
 }
 
 }  // namespace

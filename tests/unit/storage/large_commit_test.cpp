@@ -1,21 +1,19 @@
-#include "storage/batch_queue.h"
 #include "tests/unit/storage/group_harness.h"
 
 namespace hst {
 namespace {
 
 TEST(LargeCommitTest, LargestBatchIsNotPartOfTheBacklog) {
-  storage::BatchQueue queue(storage::BatchKind::kItems, Duration::zero());
+  storage::journal::BatchQueue queue;
   for (const std::size_t size : {std::size_t{17} << 20, std::size_t{100}}) {
-    storage::BatchBuffer buffer;
-    buffer.append_bytes(Bytes(size));
-    queue.push_batch(storage::BatchKind::kItems, buffer, storage::Urgency::kNormal);
+    Bytes items(size);
+    queue.push_batch(items, storage::Urgency::kNormal);
   }
   EXPECT_EQ(queue.get_size(), 100);
 }
 
-// Recovery must return all of them, and small commits must still share a segment.
-TEST(LargeCommitTest, CheckpointOfManyGenerationsMayExceedTheSegmentSize) {
+// Recovery must return all of them, and small commits must still share a file.
+TEST(LargeCommitTest, TableOfManyGenerationsMayExceedTheFileSize) {
   constexpr std::uint64_t kGenerationCount = 2000;
   GroupHarness node;
   node.restart_storage();
@@ -27,11 +25,13 @@ TEST(LargeCommitTest, CheckpointOfManyGenerationsMayExceedTheSegmentSize) {
   ASSERT_GT(100 * kGenerationCount, node.config.segment_size);
   node.group->flush_changes();
   const std::string text(200, 'x');
-  node.write_closed_generation({kLog, 1}, 0, text);
-  EXPECT_LE(storage::parse_segment_numbers(node.disk.list_files()).size(), 6);
+  node.group->open_generation({kLog, 1}, 0, {"a"});
+  node.append_each_byte({kLog, 1}, 0, text);
+  EXPECT_LE(storage::journal::parse_file_numbers(node.disk.list_files()).back(), 8);
   node.restart_storage();
-  EXPECT_EQ(node.group->take_recovered_generations().size(), kGenerationCount);
-  EXPECT_EQ(node.read_text(kLog), text);
+  const std::vector<storage::RecoveredGeneration> generations = node.group->take_recovered_generations();
+  ASSERT_EQ(generations.size(), 1 + kGenerationCount);
+  EXPECT_EQ(get_text(generations.front().entries), text);
 }
 
 }  // namespace

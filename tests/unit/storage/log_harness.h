@@ -47,7 +47,7 @@ inline auto match_error(const std::string& text) {
   return testing::ThrowsMessage<Error>(testing::HasSubstr(text));
 }
 
-// One node's log on a memory disk. A segment holds five one-sector batches.
+// One node's log on a memory disk. A journal file holds five one-sector batches.
 struct LogHarness {
   explicit LogHarness(std::uint64_t seed = 1) : disk(seed, [this] { return now; }) {}
 
@@ -59,6 +59,20 @@ struct LogHarness {
     for (; disk.get_next_deadline() <= end; disk.run_due_workers())
       now = std::max(now, disk.get_next_deadline());
     now = end;
+  }
+
+  // Changes the content of a killed node's files and no metadata, as a faulty device does.
+  void edit_files(const std::function<void(sim::MemoryDisk::Snapshot&)>& edit) {
+    log.reset();
+    sim::MemoryDisk::Snapshot files = disk.take_snapshot();
+    edit(files);
+    disk.restore_snapshot(files, sim::MemoryDisk::RestoreMode::kBlockLevel);
+  }
+
+  std::vector<std::string> list_files(std::string_view prefix) const {
+    std::vector<std::string> names = disk.list_files();
+    std::erase_if(names, [&](const std::string& name) { return !name.starts_with(prefix); });
+    return names;
   }
 
   void append_text(std::uint64_t connection, std::string_view text) {

@@ -7,6 +7,7 @@
 #include <set>
 #include <thread>
 
+#include "tests/support/assertions.h"
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/storage/log_harness.h"
 
@@ -23,7 +24,7 @@ struct RealDirectoryTest : testing::Test {
     log.append_record(make_record(1, 0, "abc"));
     log.flush_records();
     std::filesystem::create_directory(other_directory);
-    std::filesystem::copy(directory + "/000000000001.segment", other_directory);
+    std::filesystem::copy(directory + "/journal-000001", other_directory);
     log.append_record(make_record(1, 3, "def"));
     log.flush_records();
     return make_ownership(1, log.get_incarnation());
@@ -54,15 +55,15 @@ TEST_F(RealDirectoryTest, DirectoryStaysLockedWithoutLockFile) {
   EXPECT_THAT([&] { DeliveryLog second(directory); }, match_error("locked by a running node"));
 }
 
-TEST_F(RealDirectoryTest, CommitFailsOnceItsSegmentHasLostItsName) {
-  const std::string segment = directory + "/000000000001.segment";
+TEST_F(RealDirectoryTest, CommitFailsOnceItsFileHasLostItsName) {
+  const std::string file = directory + "/journal-000001";
   const std::pair<const char*, std::function<void()>> test_cases[] = {
-      {"removed segment", [&] { std::filesystem::remove(segment); }},
+      {"removed file", [&] { std::filesystem::remove(file); }},
       {"removed directory", [&] { std::filesystem::remove_all(directory); }},
-      {"replaced segment",
+      {"replaced file",
        [&] {
-         std::filesystem::copy(segment, directory + "/copy");
-         std::filesystem::rename(directory + "/copy", segment);
+         std::filesystem::copy(file, directory + "/copy");
+         std::filesystem::rename(directory + "/copy", file);
        }},
       {"replaced directory",
        [&] {
@@ -125,7 +126,7 @@ TEST_F(RealDirectoryTest, CommitLeavesTheBlocksOfEarlierCommitsUnchanged) {
   const auto commit_and_read = [&](std::uint64_t connection, std::string_view text) {
     log.append_record(make_record(connection, 0, text));
     log.flush_records();
-    std::ifstream file(directory + "/000000000001.segment");
+    std::ifstream file(directory + "/journal-000001");
     return std::string(std::istreambuf_iterator<char>(file), {});
   };
   const std::string before = commit_and_read(1, "first order");
@@ -156,9 +157,9 @@ TEST_F(RealDirectoryTest, RestoreInPlaceIsUnknown) {
   EXPECT_EQ(replay_text(directory).text, "abc");
 }
 
-TEST_F(RealDirectoryTest, ImmediateRestoreOfAllSegmentsIsUnknown) {
+TEST_F(RealDirectoryTest, ImmediateRestoreOfAllFilesIsUnknown) {
   const OwnershipId ownership = write_log_with_backup();
-  std::filesystem::copy(directory + "/000000000002.segment", other_directory);
+  std::filesystem::copy(directory + "/journal-000002", other_directory);
   restore_in_place(20ms);
   EXPECT_EQ(DeliveryLog(directory).find_delivery(ownership, {}), kUnknownAnswer);
 }
@@ -166,7 +167,7 @@ TEST_F(RealDirectoryTest, ImmediateRestoreOfAllSegmentsIsUnknown) {
 TEST_F(RealDirectoryTest, ImmediateRestoreWithModificationTimeIsUnknown) {
   const OwnershipId ownership = write_log_with_backup();
   restore_in_place(20ms);
-  const std::string name = "/000000000001.segment";
+  const std::string name = "/journal-000001";
   std::filesystem::last_write_time(directory + name,
                                    std::filesystem::last_write_time(other_directory + name));
   EXPECT_EQ(DeliveryLog(directory).find_delivery(ownership, {}), kUnknownAnswer);
@@ -205,7 +206,7 @@ TEST_F(RealDirectoryTest, ArchiveKeepsExpiredRecordsAcrossDiskReplacement) {
       log->append_record(make_record(1, offset, text.substr(offset, 1)));
       log->flush_records();
     }
-    log.emplace(directory, config);  // Expires the segment that was active.
+    log.emplace(directory, config);  // Expires the chunk that was open.
   }
   EXPECT_EQ(replay_text(directory).text, "");
   EXPECT_EQ(replay_text(other_directory).text, "abcdefghijklmnopqrstuvwxyz");
@@ -232,11 +233,11 @@ TEST_F(RealDirectoryTest, ArchiveDirectoryThatWasMovedAwayIsCreatedAgain) {
   DeliveryLog log(directory,
                   {.segment_size = 4096, .retention_size = 1, .archive_directory = other_directory});
   std::filesystem::remove_all(other_directory);
-  for (std::size_t offset = 0; offset < 30; ++offset) {
-    log.append_record(make_record(1, offset, "x"));
-    log.flush_records();
-  }
-  EXPECT_FALSE(std::filesystem::is_empty(other_directory));
+  log.append_record(make_record(1, 0, "x"));
+  log.flush_records();
+  EXPECT_TRUE(wait_until([&] {
+    return std::filesystem::exists(other_directory) && !std::filesystem::is_empty(other_directory);
+  }));
 }
 
 // The fixture is never regenerated. Its first incarnation rotated once and was killed; its second was closed.

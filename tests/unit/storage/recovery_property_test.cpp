@@ -14,7 +14,7 @@ std::uint64_t draw_below(std::uint64_t limit) {
   return *rc::gen::resize(rc::kNominalSize, rc::gen::inRange<std::uint64_t>(0, limit));
 }
 
-// The block size, and whether finished segments are compacted.
+// The block size, and whether the log is idle for long enough to end its chunks.
 using Layout = std::tuple<std::uint64_t, bool>;
 
 // Runs processes that crash at random disk operations, and keeps the range of correct final offsets.
@@ -26,11 +26,11 @@ struct CrashHistory : LogHarness {
 
   explicit CrashHistory(const Layout& layout) : LogHarness(draw_below(1'000'000)) {
     disk.set_block_size(std::get<0>(layout));
-    if (std::get<1>(layout)) config.uncompacted_size = 0;
+    has_long_pauses = std::get<1>(layout);
   }
 
   void run_until_crash() {
-    disk.crash_after(draw_below(81));
+    disk.crash_after(draw_below(121));
     try {
       const Incarnation incarnation = restart_log();
       offsets.clear();
@@ -44,7 +44,8 @@ struct CrashHistory : LogHarness {
   }
 
   void commit_random_batch(Incarnation incarnation) {
-    const std::chrono::milliseconds idle_time(draw_below(3000));
+    const std::chrono::milliseconds idle_time(has_long_pauses && draw_below(4) == 0 ? 120'000
+                                                                                    : draw_below(3000));
     now += idle_time;
     if (draw_below(30) == 0) disk.fail_next_sync();
     disk.set_full(draw_below(10) == 0);
@@ -64,8 +65,6 @@ struct CrashHistory : LogHarness {
       ranges[make_ownership(connection, incarnation)].appended = offsets[connection];
     }
     log->flush_records();
-    // Each step of a compaction takes one nanosecond.
-    if (config.uncompacted_size == 0) advance_time(std::chrono::nanoseconds(draw_below(10)));
     for (const auto& [connection, offset] : offsets) {
       ranges[make_ownership(connection, incarnation)].acknowledged = offset;
     }
@@ -96,6 +95,7 @@ struct CrashHistory : LogHarness {
     range = {end_offset, end_offset};
   }
 
+  bool has_long_pauses = false;
   std::map<OwnershipId, OffsetRange> ranges;
   // A failed sync can leave a new change time and no data, exactly as a restore in place does.
   std::set<Incarnation> ambiguous_incarnations;

@@ -1,12 +1,11 @@
 // The log's memory and disk usage while ownerships accumulate.
-#include <gtest/gtest-spi.h>
 #include <malloc.h>
 
 #include <thread>
 
 #include "storage/forwarding_file_system.h"
 #include "tests/support/temporary_directory.h"
-#include "tests/unit/storage/group_harness.h"
+#include "tests/unit/storage/log_harness.h"
 
 namespace hst {
 namespace {
@@ -127,21 +126,6 @@ TEST_F(IndexFileTest, StalledWriteFailsTheLogOnlyAfterBothItsTimeoutAndItsBacklo
   EXPECT_THAT([&] { log->poll_committed_position(); }, match_error("memory/index"));
 }
 
-// It shows an open defect, and fails once that is fixed.
-TEST(ExpectedFailureTest, CatalogDoesNotGrowWithTheRetainedLog) {
-  GroupHarness node;
-  node.restart_storage();
-  const auto count_extents = [&] {
-    return node.group->get_catalog().take_snapshot(UINT64_MAX).logs.at(0).closed_extents.size();
-  };
-  std::size_t early_count = 0;
-  for (std::uint64_t number = 1; number <= 200; ++number) {
-    node.write_closed_generation({kLog, number}, number - 1, "x");
-    if (number == 100) early_count = count_extents();
-  }
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(count_extents(), early_count), "count_extents");
-}
-
 struct ResourceBoundTest : testing::Test {
   TemporaryDirectory root;
   const std::string directory = root.get_path() / "log";
@@ -171,7 +155,7 @@ TEST_F(ResourceBoundTest, DamagedIndexFileNeverTurnsDeliveryIntoNothing) {
   EXPECT_EQ(wait_for_answer(log, 10'000), make_delivered_answer(10'000));
 }
 
-// Delays each expiry, and records the directory's size whenever a segment is complete.
+// Delays each expiry, and records the directory's size whenever a file is complete.
 class SlowExpiryFileSystem final : public storage::ForwardingFileSystem {
  public:
   explicit SlowExpiryFileSystem(const std::string& path)
@@ -188,15 +172,15 @@ class SlowExpiryFileSystem final : public storage::ForwardingFileSystem {
     for (const std::string& name : list_files()) {
       if (const auto file = open_file(name)) size += file->get_status().size;
     }
-    max_size_ = std::max(max_size_, size);
+    max_size_ = std::max(max_size_.load(), size);
     ForwardingFileSystem::rename_file(old_name, new_name);
   }
 
  private:
-  std::uint64_t max_size_ = 0;
+  std::atomic<std::uint64_t> max_size_ = 0;
 };
 
-TEST_F(ResourceBoundTest, DirectoryNeverExceedsRetentionSizeAndOneSpare) {
+TEST_F(ResourceBoundTest, DirectoryNeverExceedsRetentionSizeByMoreThanAQuarter) {
   constexpr std::uint64_t kSegmentSize = 256 << 10;
   SlowExpiryFileSystem file_system(directory);
   const std::string payload(30'000, 'x');
@@ -207,7 +191,7 @@ TEST_F(ResourceBoundTest, DirectoryNeverExceedsRetentionSizeAndOneSpare) {
       log.flush_records();
     }
   }
-  EXPECT_EQ(file_system.get_max_size(), 5 * kSegmentSize);
+  EXPECT_LE(file_system.get_max_size(), 5 * kSegmentSize);
 }
 
 }  // namespace

@@ -1,4 +1,4 @@
-// Two logs would give their archived segments the same names.
+// Replay takes an archive for the history of one directory.
 #include "tests/support/temporary_directory.h"
 #include "tests/unit/storage/log_harness.h"
 

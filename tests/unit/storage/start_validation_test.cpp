@@ -30,7 +30,7 @@ TEST(StartValidationTest, OneCopyStartKeepsEntriesBeyondTheCommitMark) {
   node.group.reset();
   const std::vector<std::string> expected_files = node.disk.list_files();
 
-  EXPECT_THAT([&] { node.restart_log(); }, match_error("Set replica_count to at least 2"));
+  EXPECT_THAT([&] { node.restart_log(); }, match_error("holds replicated logs"));
   EXPECT_EQ(node.disk.list_files(), expected_files);
   node.restart_storage();
   const std::vector<storage::RecoveredGeneration> recovered = node.group->take_recovered_generations();

@@ -1,0 +1,41 @@
+#include "storage/chunk_expiry.h"
+
+namespace hst::storage {
+namespace {
+
+std::optional<ChunkInfo> find_first_chunk(const ChunkCatalog& catalog, Incarnation log) {
+  const std::optional<ChunkInfo> chunk = catalog.find_next_chunk({.log = log});
+  return chunk && chunk->log == log ? chunk : std::nullopt;
+}
+
+}  // namespace
+
+void expire_due_chunks(ChunkStore& chunks, const DeliveryLogConfig& config, const ExpiryInput& input) {
+  const ChunkCatalog& catalog = chunks.get_catalog();
+  const auto is_oversized = [&] {
+    return catalog.get_total_size() + chunks.get_damaged_catalog().get_total_size() + input.other_size >
+           config.retention_size;
+  };
+  if (config.retention_age == Duration::max() && !is_oversized()) return;
+  const auto get_rank = [&](const ChunkInfo& chunk) {
+    const DiskHistory::Process* process = input.history.find_process(chunk.log);
+    return std::pair(process == nullptr ? -1 : process - input.history.get_processes().data(),
+                     chunk.max_time);
+  };
+  for (const Incarnation log : catalog.list_logs()) {
+    for (std::optional<ChunkInfo> chunk;
+         (chunk = find_first_chunk(catalog, log)) && input.now - chunk->max_time >= config.retention_age;)
+      chunks.set_floor(log, chunk->range.end);
+  }
+  while (is_oversized()) {
+    std::optional<ChunkInfo> oldest;
+    for (const Incarnation log : catalog.list_logs()) {
+      const std::optional<ChunkInfo> chunk = find_first_chunk(catalog, log);
+      if (chunk && (!oldest || get_rank(*chunk) < get_rank(*oldest))) oldest = chunk;
+    }
+    if (!oldest) return;
+    chunks.set_floor(oldest->log, oldest->range.end);
+  }
+}
+
+}  // namespace hst::storage
