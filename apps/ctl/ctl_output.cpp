@@ -98,6 +98,17 @@ void add_failure_domains(Output& output, const std::vector<ReplicationStatus>& s
                                                : "saved orders and commits survive the loss of one");
 }
 
+void add_lost_ranges(Output& output, const std::vector<ReplicationStatus>& statuses) {
+  std::set<LogRange> ranges;
+  for (const ReplicationStatus& status : statuses) ranges.insert(status.lost_ranges.begin(), status.lost_ranges.end());
+  output.json["lost_ranges"] = Json::array();
+  for (const LogRange& range : ranges) {
+    const std::string log = fmt::format("{:016x}", range.log.get_value());
+    output.json["lost_ranges"].push_back({{"log", log}, {"begin_index", range.begin_index}, {"end_index", range.end_index}});
+    output.text += fmt::format("lost: no node has the entries {} to {} of the log {}\n", range.begin_index, range.end_index - 1, log);
+  }
+}
+
 void add_replication_status(Output& output, const OperationResult& result) {
   for (const char* list_name : {"log_groups", "orphaned_logs"}) output.json[list_name] = Json::array();
   std::vector<ReplicationStatus> statuses;
@@ -120,6 +131,7 @@ void add_replication_status(Output& output, const OperationResult& result) {
   output.json["under_replicated_count"] = under_replicated_count;
   if (!output.json["log_groups"].empty())
     output.text += fmt::format("under-replicated logs: {}\n", under_replicated_count);
+  add_lost_ranges(output, statuses);
   std::set<std::string> account_blockers;
   for (const ReplicationStatus& status : statuses)
     account_blockers.insert(status.account_blockers.begin(), status.account_blockers.end());

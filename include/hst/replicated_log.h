@@ -10,12 +10,12 @@
 
 #include "hst/delivery_log.h"
 #include "hst/replicated_store.h"
+#include "hst/span_types.h"
 
 namespace hst {
 
 class AccountStore;
 class LogRecordStore;
-class SpanRecordStore;
 
 // A node that can be a member of log groups.
 struct LogNode {
@@ -86,13 +86,6 @@ struct OrphanedLogStatus {
   bool has_quorum = false;               // If not, final offsets are pending: see force_recovery().
 };
 
-// A process whose copies of closed generations the reporting node counts.
-struct CopyHolderStatus {
-  std::string name;
-  Incarnation incarnation;
-  Incarnation log;  // One of the logs that it has confirmed.
-};
-
 struct ReplicationStatus {
   Incarnation log;
   std::uint64_t generation = 0;          // Zero until the node has found its first members.
@@ -108,7 +101,7 @@ struct ReplicationStatus {
   std::uint64_t member_change_count = 0;  // Of this node's log.
   // Of the current `members`. At most 2 if the loss of one domain would leave them without a quorum.
   std::size_t failure_domain_count = 0;
-  std::vector<CopyHolderStatus> copy_holders;
+  std::vector<LogRange> lost_ranges;  // Entries that this node should hold, and that no node has.
   std::vector<std::string> account_blockers;  // Sentences for the operator.
 };
 
@@ -123,8 +116,7 @@ struct LogCopy {
 };
 
 // Counts the distinct under-replicated logs in the `statuses` of a cluster's nodes. That includes each log
-// whose owner has not noticed the restart of a member yet, and one log for each unnoticed restart of a
-// holder.
+// whose owner has not noticed the restart of a member yet.
 std::size_t count_under_replicated_logs(const std::vector<ReplicationStatus>& statuses);
 
 // Of an ownership that its owner has ended without ending its session.
@@ -156,8 +148,10 @@ class ReplicatedLog final : public ReplicatedStore {
   bool is_drained() const;
   // Whether this node has that mark, but a record still names it as a voter.
   bool is_removal_unsafe() const;
-  // How many copies of this node's closed entries other nodes still need. A drain lowers it.
+  // How many of this node's closed entries still need copies on other nodes. A drain lowers it span by span.
   std::uint64_t count_missing_copies() const;
+  // The bytes of chunks that this process has sent to other holders.
+  std::uint64_t get_sent_chunk_size() const;
   // For a clean stop, after the last connection has closed: sets kStopping and seals this node's log. Keep
   // driving the Endpoint until is_closed(), and then call flush_changes().
   void start_close();

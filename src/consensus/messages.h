@@ -40,7 +40,7 @@ struct Fragment {
   HST_WIRE_FIELDS(is_last, data)
 };
 
-// For storage::RangeRepairer.
+// For storage::ChunkKeeper.
 struct RepairMessage {
   static constexpr std::uint8_t kType = 3;
   ByteView data;
@@ -266,13 +266,6 @@ struct SealReply {
   HST_WIRE_FIELDS(log, progress)
 };
 
-// From a node whose drain copies its logs.
-struct DrainReport {
-  static constexpr std::uint8_t kType = 43;
-  bool is_finished = false;
-  HST_WIRE_FIELDS(is_finished)
-};
-
 // Each `process` has made the batches of its directory before `position` durable.
 struct DiskReport {
   struct Position {
@@ -295,8 +288,7 @@ struct ReplicaCountReport {
 using Message =
     std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append, Acknowledgement,
                  GapReport, Rejection, Poll, PollReply, VoteRequest, Vote, Proposal, Redirect, SealQuery,
-                 SealReply, AccountMessage, SessionQuery, ProposalQuery, ProposalConfirmation, DrainReport,
-                 DiskReport, ReplicaCountReport, StatePart, TakeoverQuery, TakeoverReply>;
+                 SealReply, AccountMessage, SessionQuery, ProposalQuery, ProposalConfirmation, DiskReport, ReplicaCountReport, StatePart, TakeoverQuery, TakeoverReply>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

@@ -8,8 +8,12 @@ namespace hst::controller {
 // repeats some of its records.
 NodeSpanRecords::NodeSpanRecords(NodeClient& client) : client_(client) {
   add_span_changes(client.get_client().get_view().records, update_);
+  was_verified_ = client.get_client().is_verified();
   client.add_apply_listener(
-      [this](const RecordMap& changes) { has_changes_ |= add_span_changes(changes, update_); });
+      [this](const RecordMap& changes) {
+has_changes_ |= add_span_changes(changes, update_);
+was_verified_ |= client_.get_client().is_verified();
+});
 }
 
 bool NodeSpanRecords::has_update() const {
@@ -43,8 +47,7 @@ void NodeSpanRecords::submit_report(HolderReport report) {
 }
 
 bool NodeSpanRecords::is_verified() const {
-  const ControllerClient& client = client_.get_client();
-  return client.is_verified() && client_.get_applied_version() == client.get_view().version;
+  return was_verified_ && client_.get_applied_version() == client_.get_client().get_view().version;
 }
 
 }  // namespace hst::controller

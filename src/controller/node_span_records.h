@@ -23,6 +23,7 @@ class NodeSpanRecords final : public SpanRecordStore {
   NodeClient& client_;
   SpanUpdate update_;
   bool has_changes_ = true;
+  bool was_verified_ = false;
   // Of the last update that was taken.
   Version version_;
   std::uint64_t subscription_id_ = 0;

@@ -48,6 +48,7 @@ struct GroupContext {
   std::vector<OwnershipId> account_notices;  // Like `notices`, for the rows of accounts.
   bool has_held_account_rows = false;        // In any log, at any time since this process started.
   std::uint64_t member_change_count = 0;
+  std::function<void(const Generation&)> generation_callback;  // Runs before its entries enter a chunk.
 };
 
 }  // namespace hst::replication

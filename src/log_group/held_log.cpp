@@ -468,7 +468,11 @@ void HeldLog::start_generation(Replica replica) {
 }
 
 // It also passes entries that this node will never apply, because it leaves their generation.
-void HeldLog::append_chunk_entries() { chunk_feeder_.append_entries(get_replica(), table_.get_header()); }
+void HeldLog::append_chunk_entries() {
+  if (std::exchange(chunk_generation_, get_generation().number) != get_generation().number)
+    context_.generation_callback(get_generation());
+  chunk_feeder_.append_entries(get_replica(), table_.get_header());
+}
 
 void HeldLog::apply_committed_entries() {
   append_chunk_entries();

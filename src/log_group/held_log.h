@@ -35,6 +35,7 @@ class HeldLog {
   const CheckpointWriter& get_checkpoint_writer() const { return checkpoint_writer_; }
   // Whether this node has sent a member a state without the first entries of the open generation.
   bool has_member_skipped_entries() const { return skipped_generation_ == get_generation().number; }
+  std::uint64_t get_chunk_end_index() const { return chunk_feeder_.get_next_index(); }
   // Whether it is unsealed, and its owner has been silent for member_timeout or has been replaced.
   bool is_orphaned() const { return !table_.is_sealed() && owner_monitor_.has_failed(); }
   // Whether it is sealed, and its accounts cannot leave or its overdue sessions cannot end, because a quorum
@@ -146,6 +147,7 @@ class HeldLog {
   StateSender state_sender_;
   std::uint64_t skipped_generation_ = 0;
   const std::uint64_t recovered_index_;  // The end of the decided entries on the disk at the start, or zero.
+  std::uint64_t chunk_generation_ = 0;  // The last one that GroupContext::generation_callback has got.
   std::uint64_t reported_index_ = 0;     // The synced end index at the last DiskReport.
   OwnerMonitor owner_monitor_;
   std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.

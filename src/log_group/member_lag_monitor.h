@@ -14,24 +14,21 @@ class MemberLagMonitor {
  public:
   explicit MemberLagMonitor(Duration member_timeout) : member_timeout_(member_timeout) {}
 
-  // Call it in each tick. Returns whether a member has started or stopped lagging.
-  bool observe_members(const HeldLog& log, TimePoint now) {
+  // Call it in each tick.
+  void observe_members(const HeldLog& log, TimePoint now) {
     const std::uint64_t commit_index = log.get_replica().get_commit_index();
     if (now >= next_sample_time_) {
       next_sample_time_ = now + member_timeout_;
       overdue_index_ = std::exchange(sampled_index_, commit_index);
     }
     std::map<std::string, std::uint64_t> required_indexes;
-    bool has_new_member = false;
     for (std::size_t slot = 0; slot < log.get_group().get_member_count(); ++slot) {
       const std::string& name = log.get_generation().members[slot].name;
       const bool is_absent = log.get_group().get_member_state(slot) != LogMemberState::kCurrent;
       if (!is_absent && !is_lagging(log, slot)) continue;
       required_indexes[name] = is_absent ? commit_index : get_required_index(name);
-      has_new_member = has_new_member || !required_indexes_.contains(name);
     }
     required_indexes_.swap(required_indexes);
-    return has_new_member || required_indexes_.size() != required_indexes.size();
   }
 
   bool has_lagging_member(const HeldLog& log) const {

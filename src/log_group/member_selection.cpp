@@ -38,10 +38,6 @@ void MemberSelector::handle_node_change() {
   ring_ = CandidateRing(config.nodes);
   candidates_.clear();
   for (const LogNode* node : ring_.rank_candidates(config.node_name)) candidates_.push_back(*node);
-  partner_names_ = ring_.list_possible_owners(config.node_name);
-  for (const LogNode& node : candidates_) partner_names_.push_back(node.name);
-  std::ranges::sort(partner_names_);
-  partner_names_.erase(std::ranges::unique(partner_names_).begin(), partner_names_.end());
 }
 
 // A node that has not been asked yet counts as serving, so that it gets asked.

@@ -30,8 +30,6 @@ class MemberSelector {
   const LogNode& get_local_node() const { return local_node_; }
   const CandidateRing& get_ring() const { return ring_; }
   const std::vector<LogNode>& get_candidates() const { return candidates_; }
-  // The candidates and the possible owners, in ascending order.
-  const std::vector<std::string>& get_partner_names() const { return partner_names_; }
   // The last result for this node's own log. Empty if there was none.
   const std::vector<Member>& get_own_members() const { return own_members_; }
   // The best members for the generation after one with `current_members`, which are empty for a new log.
@@ -59,7 +57,6 @@ class MemberSelector {
   LogNode local_node_;
   CandidateRing ring_;
   std::vector<LogNode> candidates_;
-  std::vector<std::string> partner_names_;
   std::vector<Member> own_members_;
 };
 

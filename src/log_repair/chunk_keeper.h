@@ -60,6 +60,7 @@ class ChunkKeeper {
   bool are_copies_replaced() const;
   // How many entries that still waits for.
   std::uint64_t count_unreplaced_entries() const;
+  std::uint64_t get_sent_size() const { return sender_.get_sent_size(); }
   // Those of the controller's status, and those of which this node lacks entries or has unrecorded closed
   // ones.
   std::set<Incarnation> list_under_replicated_logs() const;

@@ -57,6 +57,7 @@ void ChunkSender::send_read_parts(const std::string& node_name, TransferQueue& t
                        ? encode_transfer_message(ChunkRefusal{transfer.id, transfer.chunk.range.end})
                        : encode_transfer_message(ChunkPart{transfer.id, transfer.send_offset, data}));
     transfer.send_offset += data.size();
+    sent_size_ += data.size();
     if (data.empty() || transfer.send_offset >= transfer.chunk.file_size) transfers.pop_front();
   }
 }

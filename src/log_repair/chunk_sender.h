@@ -18,6 +18,7 @@ class ChunkSender {
   void handle_message(const std::string& node_name, const ChunkRejection& rejection);
   // Call it after a read has finished or a backlog has shrunk. It is cheap without transfers.
   void send_parts();
+  std::uint64_t get_sent_size() const { return sent_size_; }
 
  private:
   struct Transfer {
@@ -35,6 +36,7 @@ class ChunkSender {
   ChunkStore& store_;
   TransferNetwork& network_;
   std::map<std::string, TransferQueue> transfers_;  // By requester.
+  std::uint64_t sent_size_ = 0;
 };
 
 }  // namespace hst::storage

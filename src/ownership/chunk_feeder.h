@@ -24,6 +24,9 @@ class ChunkFeeder {
     }
   }
 
+  // It has passed no later entry.
+  std::uint64_t get_next_index() const { return next_index_; }
+
  private:
   storage::ChunkStore& chunks_;
   std::uint64_t next_index_ = 0;

@@ -9,10 +9,9 @@
 #include "accounts/account_service.h"
 #include "hst/error.h"
 #include "hst/events.h"
+#include "log_group/chunk_adapter.h"
 #include "log_group/departure.h"
-#include "log_group/drain_witness.h"
 #include "log_group/member_lag_monitor.h"
-#include "log_group/repair_adapter.h"
 #include "log_group/sync_monitor.h"
 #include "ownership/history_scanner.h"
 #include "replication/resume_coordinator.h"
@@ -36,6 +35,7 @@ ReplicatedLogConfig validate_config(ReplicatedLogConfig config) {
           fmt::format("node_name={} is not in nodes exactly once", config.node_name));
   require(std::min({config.member_timeout, config.seal_timeout, config.answer_retention}) > Duration{},
           "member_timeout, seal_timeout and answer_retention must be positive");
+  require(config.span_records != nullptr, "span_records is null");
   require(config.entry_cache_size > 0, "entry_cache_size must be positive");
   require(config.log_records != nullptr, "log_records is null");
   return config;
@@ -76,39 +76,29 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
                   }} {
     index_nodes();
     initial_group.members.push_back({config.node_name, selector.get_local_node().public_address});
+    context.generation_callback = [this](const Generation& generation) {
+      chunk_keeper.set_members({generation.log, generation.number}, generation.list_member_names());
+    };
     registry.recover_logs();
   }
-
-  bool is_attached() const { return repairer.has_value(); }
 
   bool is_drained() const {
     if (accounts.count_dependent_rows() > 0) return false;
     if (!context.nodes.is_removable(config.node_name))
       return has_left_groups(context, registry) && owner.is_vote_settled();
     return config.log_records->is_drain_mark_verified() && registry.count_duties() == 0 &&
-           context.release_queue.is_empty() && !group_storage.has_pending_release() &&
-           repairer->are_copies_replaced();
+           context.release_queue.is_empty() && chunk_keeper.are_copies_replaced();
   }
 
   void set_nodes(std::vector<LogNode> nodes) {
-    const auto is_equivalent = [this](LogNode previous, const LogNode& next) {
-      if (next.is_draining && !previous.is_draining && !shares_logs(next.name)) {
-        previous.is_draining = true;
-        previous.keeps_logs = next.keeps_logs;
-      }
-      return previous == next;
-    };
-    const bool are_copies_affected = !std::ranges::equal(config.nodes, nodes, is_equivalent);
     config.nodes = std::move(nodes);
     index_nodes();
-    notify_repairer(are_copies_affected);
   }
 
   void index_nodes() {
     context.nodes = {config.nodes, config.node_name};
     context.domains = {config.nodes, config.replica_count};
     peers.set_nodes(config.nodes);
-    drain_witness.set_nodes(config.nodes);
     selector.handle_node_change();
     accounts.handle_node_change();
     schedule.request_tick();
@@ -116,18 +106,19 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
 
   // A disk that syncs at once, or a change of role or generation, makes another update due.
   void run_updates() {
-    if (!is_attached()) return;
+    if (!is_attached) return;
+    bool has_ticked = false;
     group_storage.get_chunks().poll_results();
     registry.apply_record_changes();
     while (sync_queue.poll_progress() || schedule.is_update_due() || peers.can_flush_links()) {
       const bool is_tick = schedule.begin_update();
       peers.flush_links();
       if (is_tick) {
+        has_ticked = true;
         peers.close_unused_links();
         publish_health();
-        drain_witness.observe_peers(peers);
         serve_rewrite_requests();
-        check_copies();
+        observe_members();
       }
       if (is_tick) sessions.run_tick();
       if (is_tick) takeovers.run_tick();
@@ -140,13 +131,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     }
     history.advance_scans();
     sessions.advance_scans();
-    repairer->advance_time(schedule.get_time());
-    schedule.request_update_at(repairer->get_next_deadline());
-    // The drain of a new disk proves nothing about its predecessor, and does not refute an earlier report.
-    drain_reporter.report_drain(peers,
-                                !repairer->is_new_disk() && repair_adapter.get_membership(config.node_name) ==
-                                                                storage::Membership::kDraining,
-                                [this] { return is_drained(); });
+    chunk_keeper.advance_time(schedule.get_driver_time(), has_ticked);
   }
 
   ReplicatedLogConfig config;
@@ -157,8 +142,6 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   DiskWitness disk_witness{group_storage, sync_queue, peers};
   ConsensusContext consensus;
   GroupContext context{config, group_storage, sync_queue, consensus, selector};
-  DrainReporter drain_reporter;
-  DrainWitness drain_witness;
   LogRegistry registry{context};
   HistoryScanner history{group_storage.get_source(), schedule,
                          /*has_other_members=*/config.replica_count > 1};
@@ -171,25 +154,16 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   TakeoverCoordinator takeovers{context, registry, resumes};
   SessionCloser sessions{context, registry, owner};
   MemberLagMonitor lag_monitor{config.member_timeout};
-  RepairAdapter repair_adapter{context, selector};
-  std::optional<storage::RangeRepairer> repairer;
+  ChunkAdapter chunk_adapter{context, registry};
+  storage::ChunkKeeper chunk_keeper{{config.node_name, context.incarnation, config.replica_count, config.repair_delay,
+                                     config.storage.retention_age, config.storage.retention_size},
+                                    consensus.file_system, group_storage.get_chunks(), *config.span_records, chunk_adapter};
+  bool is_attached = false;
   LogGroup initial_group;
   LogNodeState node_state = LogNodeState::kServing;
   std::optional<TimePoint> close_time;
 
  private:
-  // Whether that node and this one are members or holders of one log.
-  bool shares_logs(const std::string& name) const {
-    return name == config.node_name || (repairer && repairer->is_holder(name)) || registry.has_member(name);
-  }
-
-  // Otherwise each drain would make all nodes repeat their repair rounds, and so would each new link.
-  void notify_repairer(bool are_copies_affected) {
-    if (!repairer) return;
-    const TimePoint now = schedule.get_time();
-    are_copies_affected ? repairer->handle_cluster_change(now) : repairer->handle_partner_change(now);
-  }
-
   void publish_health() {
     // Without its memberships a slow disk looks healthy, so owners would replace and select it in turns.
     constexpr Duration kSlowDiskHoldDownTime = 1min;
@@ -203,14 +177,12 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
          is_sync_hanging || group_storage.get_failure().has_value()});
   }
 
-  void check_copies() {
+  void observe_members() {
     const TimePoint now = schedule.get_time();
-    repairer->check_holder_processes(now);
     const HeldLog* log = owner.find_log();
     if (!log) return;
     slow_members.observe_members(*log, now);
-    // A lagging member can miss whole generations.
-    if (lag_monitor.observe_members(*log, now)) repairer->handle_cluster_change(now);
+    lag_monitor.observe_members(*log, now);
   }
 
   void serve_rewrite_requests() {
@@ -254,10 +226,9 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
             [&](const TakeoverReply& reply) { takeovers.handle_reply(reply); },
             [&](const SessionQuery& query) { sessions.handle_query(sender, query.query); },
             [&](const AccountMessage& account) { accounts.handle_message(sender.get_name(), account.data); },
-            [&](const DrainReport& report) { drain_witness.handle_report(sender, report); },
             [&](const DiskReport& report) { disk_witness.handle_report(report); },
             [&](const RepairMessage& repair) {
-              repairer->handle_message(sender.get_name(), repair.data, schedule.get_time());
+              chunk_keeper.handle_message(sender.get_name(), repair.data, schedule.get_driver_time());
             },
             [](const auto&) {},
         },
@@ -265,9 +236,8 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   }
 
   void handle_reconnection(Peer& peer) override {
-    drain_reporter.handle_reconnection(peers, peer);
     registry.handle_reconnection(peer);
-    notify_repairer(shares_logs(peer.get_name()));
+    chunk_keeper.handle_reconnection(peer.get_name());
   }
 
   storage::MemberStatus get_member_status(Incarnation id) const override {
@@ -280,7 +250,7 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   }
 
   std::vector<std::string> list_draining_peers() const override {
-    return drain_witness.list_draining_peers();
+    return {};
   }
 
   storage::IndexRange get_committed_range(Incarnation id) const override {
@@ -318,9 +288,6 @@ std::size_t count_under_replicated_logs(const std::vector<ReplicationStatus>& st
     for (const LogMemberStatus& member : status.members) {
       if (is_replaced(member)) logs.insert(status.log);
     }
-    for (const CopyHolderStatus& holder : status.copy_holders) {
-      if (is_replaced(holder)) logs.insert(holder.log);
-    }
   }
   return logs.size();
 }
@@ -351,8 +318,10 @@ bool ReplicatedLog::is_removal_unsafe() const {
 }
 
 std::uint64_t ReplicatedLog::count_missing_copies() const {
-  return implementation_->repairer->count_missing_copies() + implementation_->accounts.count_dependent_rows();
+  return implementation_->chunk_keeper.count_unreplaced_entries() + implementation_->accounts.count_dependent_rows();
 }
+
+std::uint64_t ReplicatedLog::get_sent_chunk_size() const { return implementation_->chunk_keeper.get_sent_size(); }
 
 void ReplicatedLog::start_close() {
   if (implementation_->close_time) return;
@@ -424,13 +393,9 @@ ReplicationStatus ReplicatedLog::get_status() const {
   status.account_blockers = self.accounts.describe_blockers();
   status.election_count = self.consensus.election_count;
   status.member_change_count = self.context.member_change_count;
+  status.lost_ranges = self.config.span_records->get_status().lost_ranges;
 
-  std::set<Incarnation> under_replicated_logs;
-  if (self.repairer) {
-    for (const Incarnation id : self.repairer->list_under_replicated_logs()) under_replicated_logs.insert(id);
-    for (const auto& [holder, id] : self.repairer->list_confirmations())
-      status.copy_holders.push_back({holder.first, holder.second, id});
-  }
+  std::set<Incarnation> under_replicated_logs = self.chunk_keeper.list_under_replicated_logs();
   std::vector<std::string> current_names;
   for (const LogMemberStatus& member : status.members) {
     if (member.state == LogMemberState::kCurrent) current_names.push_back(member.name);
@@ -528,14 +493,11 @@ void ReplicatedLog::set_commit_callback(std::function<void()> callback) {
 
 void ReplicatedLog::attach_endpoint(PeerNetwork& network, const Secret& log_secret, TimePoint now) {
   Implementation& self = *implementation_;
-  const ReplicatedLogConfig& config = self.config;
-  if (self.is_attached())
+  if (std::exchange(self.is_attached, true))
     throw Error(ErrorKind::kInvalidArgument, "replicated log: it has an Endpoint already");
   self.schedule.start(now);
   self.peers.attach_network(network);
   self.owner.set_log_secret(log_secret);
-  self.repairer.emplace(self.group_storage, self.repair_adapter, storage::RepairConfig{config.repair_delay},
-                        now);
 }
 
 void ReplicatedLog::advance_time(TimePoint now) {
@@ -548,7 +510,8 @@ TimePoint ReplicatedLog::get_next_deadline() const {
   const Implementation& self = *implementation_;
   const bool has_output = !self.context.notices.empty() || self.peers.can_flush_links() ||
                           self.owner.has_own_records() || self.context.records.has_changed_logs();
-  return has_output ? self.schedule.get_driver_time() : self.schedule.get_driver_deadline();
+  const TimePoint now = self.schedule.get_driver_time();
+  return has_output ? now : std::clamp(self.chunk_keeper.get_next_deadline(), now, self.schedule.get_driver_deadline());
 }
 
 void ReplicatedLog::handle_message(PeerLinkId link, const std::string& peer_name, ByteView message) {

@@ -108,6 +108,8 @@ void collect_replication_metrics(MetricWriter& writer, const ReplicationStatus& 
   writer.write_value("hst_under_replicated_logs",
                      "Logs of which the node knows a part with too few copies or failure domains.",
                      status.under_replicated_logs.size());
+  writer.write_value("hst_lost_ranges", "Ranges of entries that the node should hold, and that no node has.",
+                     status.lost_ranges.size());
   writer.write_value("hst_logs_without_quorum", "Logs that have lost their owner and cannot be sealed.",
                      std::ranges::count(status.orphaned_logs, false, &OrphanedLogStatus::has_quorum));
   writer.write_value("hst_log_elections_total", "Elections that the node has won.", status.election_count);

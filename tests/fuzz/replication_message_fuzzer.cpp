@@ -2,7 +2,7 @@
 #include "consensus/encoding.h"
 #include "consensus/replica.h"
 #include "log_group/tombstones.h"
-#include "log_repair/repair_protocol.h"
+#include "log_repair/chunk_transfer.h"
 #include "tests/fuzz/round_trip.h"
 
 namespace hst::replication {
@@ -12,7 +12,7 @@ extern "C" int LLVMFuzzerTestOneInput(const std::uint8_t* data, std::size_t size
   core::check_round_trip(input, [](ByteView bytes) { return core::encode_variant(decode_message(bytes)); });
   core::check_round_trip(input, [](ByteView bytes) { return core::encode_variant(decode_command(bytes)); });
   core::check_round_trip(input, core::transcode_tagged_message<std::variant<ReplicaState, Tombstone>>);
-  core::check_round_trip(input, core::transcode_tagged_message<storage::RepairMessage>);
+  core::check_round_trip(input, core::transcode_tagged_message<storage::TransferMessage>);
   return 0;
 }
 
