@@ -5,16 +5,16 @@
 
 #include "hst/endpoint.h"
 #include "hst/feed_types.h"
+#include "hst/log_record.h"
 
 namespace hst {
 
-struct FeedNode {
-  std::string name;
-  SocketAddress address;
-  // As in LogNode. Without it, the consumer assumes that the node can share a log group with any other.
-  std::string failure_domain;
-  bool has_drain_mark = false;
-  bool keeps_logs = false;  // Its drain copies no log to other nodes.
+// The changes of the controller's `logs/` and `floors/` records. The first update has all of them.
+struct FeedLogUpdate {
+  std::vector<LogRecord> records;
+  std::map<Incarnation, std::uint64_t> floors;  // The entries of that log below this index have expired.
+  // The records list every log that had a commit when the client was created.
+  bool is_verified = false;
 };
 
 class FeedClient {
@@ -26,8 +26,11 @@ class FeedClient {
   ~FeedClient();
 
   // All nodes of the cluster.
-  void set_nodes(const std::vector<FeedNode>& nodes, TimePoint now);
   void set_nodes(const std::map<std::string, SocketAddress>& addresses, TimePoint now);
+  // The client reads only the logs that have a record.
+  void update_logs(const FeedLogUpdate& update, TimePoint now);
+  // While false, new logs may be unknown, so the reported lag grows unless every node is reachable.
+  void set_controller_reachable(bool is_reachable);
   // Ignores the events of other connections.
   void handle_event(const Event& event, TimePoint now);
   // Runs the callback for each record that is ready. Returns whether the cursor has moved.

@@ -44,8 +44,7 @@ struct FeedCursor {
     std::uint64_t record_index = 0;        // Within that entry.
     std::uint64_t committed_position = 0;  // Of the previous entry.
     bool is_complete = false;              // The log has ended, and the numbers are zero.
-    // Nothing waits for the log while no reachable node holds it. It is read again if it reappears, but with
-    // `is_complete` the skip is final, and is only reported again.
+    // Nothing waits for the log while no reachable node holds it. It is read again if it reappears.
     bool is_abandoned = false;
     // Records that follow this position were delivered while it was missing, so the entries up to it are
     // skipped.
@@ -53,8 +52,7 @@ struct FeedCursor {
     // The begin and end index of each later range that precedes the starting point, or was skipped as
     // missing.
     std::map<std::uint64_t, std::uint64_t> skipped_ranges{};
-    // Unless zero, the hash of the name of the node that has announced that no record follows. Nothing waits
-    // for the log while that node is down or removed.
+    // Only a stored cursor sets it. Unless zero, no record follows, so the log need not exist any more.
     std::uint64_t final_writer_hash = 0;
 
     bool operator==(const Position&) const = default;
@@ -71,11 +69,15 @@ struct FeedCursor {
   // connection that was continued without its previous record meanwhile: the records before that offset are
   // skipped. For an account with state, it likewise has the hash of the name and the last account epoch.
   std::optional<std::map<ConnectionId, StreamOffset>> overtaking_offsets{};
+  // The finished logs with a LogRecord::serial up to `finished_serial` that have no position are complete.
+  // `finished_digest` is the sum of their hashes, and shows whether the controller still lists the same ones.
+  std::uint64_t finished_serial = 0;
+  std::uint64_t finished_digest = 0;
 
   bool operator==(const FeedCursor&) const = default;
 };
 
-// One line of ASCII text, without a line end. An ended log takes 17 bytes.
+// One line of ASCII text, without a line end.
 std::string format_feed_cursor(const FeedCursor& cursor);
 // Throws Error unless `text` is a whole result of format_feed_cursor().
 FeedCursor parse_feed_cursor(std::string_view text);
@@ -90,8 +92,7 @@ struct FeedOptions {
   std::string account;  // If set, only the records of this account.
   // Continues behind records that no node holds any more, instead of blocking. That loses them.
   bool skip_missing_records = false;
-  // If set, it gets the selected accounts' session events, between the records. It needs a replica_count
-  // above 1.
+  // If set, it gets the selected accounts' session events, between the records.
   std::function<void(const SessionEvent&)> event_callback;
   // Identifies the consumer in status and metrics, also while it is down. At most 64 bytes.
   std::string name;

@@ -1,5 +1,6 @@
 #include "sim/venue/feed_program.h"
 
+#include "controller/feed_records.h"
 #include "sim/simulator/payload.h"
 #include "sim/simulator/violation.h"
 #include "sim/venue/account_ledger.h"
@@ -17,6 +18,26 @@ void FeedProgram::start_consumer() {
   for (const Host* node : process_.get_environment().servers)
     addresses[node->get_name()] = node->get_target().public_address;
   client_->set_nodes(addresses, process_.get_local_time());
+  records_.clear();
+  read_time_ = process_.get_local_time();
+}
+
+// Polling the store stands in for a subscription, whose updates are late too.
+void FeedProgram::read_records() {
+  read_time_ = process_.get_local_time() + 100ms;
+  const EmbeddedControlPlane& control_plane = process_.get_environment().control_plane;
+  client_->set_controller_reachable(control_plane.is_controller_running());
+  if (!control_plane.is_controller_running()) return;
+  controller::RecordMap changes = control_plane.read_store().records;
+  std::erase_if(changes, [&](const auto& entry) {
+    return std::exchange(records_[entry.first], entry.second) == entry.second;
+  });
+  client_->update_logs(controller::decode_feed_update(changes, control_plane.is_verified()),
+                       process_.get_local_time());
+}
+
+TimePoint FeedProgram::get_next_deadline() const {
+  return client_ ? std::min(client_->get_next_deadline(), read_time_) : kNever;
 }
 
 void FeedProgram::stop_consumer() {
@@ -29,6 +50,7 @@ void FeedProgram::handle_event(const Event& event) {
 }
 
 void FeedProgram::run_due_work() {
+  if (client_ && process_.get_local_time() >= read_time_) read_records();
   if (client_) client_->advance_time(process_.get_local_time());
 }
 

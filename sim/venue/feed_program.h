@@ -2,6 +2,7 @@
 
 #include <map>
 
+#include "controller/records.h"
 #include "hst/feed_client.h"
 #include "sim/venue/venue_history.h"
 
@@ -25,7 +26,7 @@ class FeedProgram final : public Program {
   Endpoint& get_endpoint() override { return endpoint_; }
   void handle_event(const Event& event) override;
   void run_due_work() override;
-  TimePoint get_next_deadline() const override { return client_ ? client_->get_next_deadline() : kNever; }
+  TimePoint get_next_deadline() const override;
   std::size_t get_session_count() const override { return 0; }
 
  private:
@@ -34,6 +35,7 @@ class FeedProgram final : public Program {
     bool has_ended = false;
   };
 
+  void read_records();
   void verify_record(const FeedRecord& record);
   void verify_event(const SessionEvent& event);
 
@@ -42,6 +44,8 @@ class FeedProgram final : public Program {
   Endpoint endpoint_;
   std::optional<FeedClient> client_;
   FeedCursor cursor_;
+  controller::RecordMap records_;  // Those that `client_` has.
+  TimePoint read_time_;
   std::map<ConnectionId, StreamOffset> end_offsets_;
   std::map<ConnectionId, FedSession> sessions_;
 };

@@ -17,7 +17,6 @@ ServerConfig ServerProgram::complete_config(ServerConfig config) {
   config.handler_clock = [this] { return process_.get_local_time() + process_.get_step_cpu_time(); };
   const OpenLog& log = process_.get_log();
   config.replicated_log = log.replicated.get();
-  if (log.local) config.log_source = &log.local->get_source();
   return config;
 }
 

@@ -2,9 +2,9 @@
 
 #include "cluster/control_client.h"
 #include "cluster/directory_watcher.h"
+#include "controller/feed_records.h"
 #include "hst/cluster_credentials.h"
 #include "hst/feed_client.h"
-#include "hst/server.h"
 #include "support/logging.h"
 
 namespace hst {
@@ -26,11 +26,16 @@ class Feed::Implementation {
         driver_(loop, endpoint_, make_client_socket_config(cluster_.nodes),
                 [this](const Event& event) { handle_event(event); }),
         client_(endpoint_, options, cluster_.settings.replica_count, std::move(callback)),
-        directory_(loop, cluster_,
-                   {.credentials = credentials_, .change_callback = [this](const DirectoryChange&) {
-                      update_nodes();
-                      return false;
-                    }}) {}
+        directory_(
+            loop, cluster_,
+            {.credentials = credentials_,
+             .change_callback =
+                 [this](const DirectoryChange&) {
+                   update_nodes();
+                   return false;
+                 },
+             .extra_prefixes = controller::list_feed_prefixes(),
+             .record_callback = [this](const controller::RecordMap& changes) { update_logs(changes); }}) {}
   ~Implementation() { loop_.cancel_timer(timer_); }
 
   const FeedClient& get_client() const { return client_; }
@@ -42,12 +47,16 @@ class Feed::Implementation {
  private:
   void update_nodes() {
     const Directory& directory = directory_.get_directory();
-    std::vector<FeedNode> nodes;
-    for (const LogNode& node : list_log_nodes(directory.get_state()))
-      nodes.push_back({node.name, directory.find_node(node.name)->control_address, node.failure_domain,
-                       node.is_draining, node.keeps_logs});
-    client_.set_nodes(nodes, read_clock());
+    std::map<std::string, SocketAddress> addresses;
+    for (const ClusterNode& node : directory.get_state().members) addresses[node.name] = node.control_address;
+    client_.set_nodes(addresses, read_clock());
     for (const auto& [handle, identity] : identities_) abort_if_revoked(handle);
+    schedule_client();
+  }
+
+  void update_logs(const controller::RecordMap& changes) {
+    client_.update_logs(controller::decode_feed_update(changes, directory_.get_client().is_verified()),
+                        read_clock());
     schedule_client();
   }
 
@@ -83,6 +92,7 @@ class Feed::Implementation {
     timer_ = loop_.add_timer(client_.get_next_deadline(), [this] {
       endpoint_.advance_time(loop_.get_time());
       schedule_client();  // In case a callback throws.
+      client_.set_controller_reachable(directory_.get_client().is_subscribed());
       const bool has_progressed = client_.advance_time(loop_.get_time());
       schedule_client();
       if (has_progressed && batch_callback_) batch_callback_();

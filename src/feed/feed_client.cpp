@@ -22,17 +22,21 @@ class FeedClient::Implementation {
     for (const auto& [handle, name] : node_names_) (void)endpoint_.abort(handle);
   }
 
-  void set_nodes(const std::vector<FeedNode>& members, TimePoint now) {
-    std::map<std::string, SocketAddress> addresses;
-    for (const FeedNode& member : members) addresses[member.name] = member.address;
+  void set_nodes(const std::map<std::string, SocketAddress>& addresses, TimePoint now) {
     for (auto& [name, node] : nodes_) {
       const auto address = addresses.find(name);
       if (address == addresses.end() || address->second != node.address) disconnect_node(name, now);
     }
     std::erase_if(nodes_, [&](const auto& entry) { return !addresses.contains(entry.first); });
-    for (const auto& [name, address] : addresses) nodes_[name].address = address;
-    reader_.set_nodes(members, now);
+    std::set<std::string> names;
+    for (const auto& [name, address] : addresses) nodes_[*names.insert(name).first].address = address;
+    reader_.set_nodes(names, now);
     deadline_ = poll_time_ = now;
+  }
+
+  void update_logs(const FeedLogUpdate& update, TimePoint now) {
+    reader_.update_logs(update);
+    deadline_ = now;
   }
 
   void handle_event(const Event& event, TimePoint now) {
@@ -58,7 +62,7 @@ class FeedClient::Implementation {
   }
 
   TimePoint get_next_deadline() const { return deadline_; }
-  const feed::FeedReader& get_reader() const { return reader_; }
+  feed::FeedReader& get_reader() { return reader_; }
 
  private:
   struct Node {
@@ -109,13 +113,14 @@ FeedClient::FeedClient(Endpoint& endpoint, const FeedOptions& options, std::size
           std::make_unique<Implementation>(endpoint, options, replica_count, std::move(callback))) {}
 FeedClient::~FeedClient() = default;
 
-void FeedClient::set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) {
-  implementation_->set_nodes(nodes, now);
-}
 void FeedClient::set_nodes(const std::map<std::string, SocketAddress>& addresses, TimePoint now) {
-  std::vector<FeedNode> nodes;
-  for (const auto& [name, address] : addresses) nodes.push_back({name, address});
-  set_nodes(nodes, now);
+  implementation_->set_nodes(addresses, now);
+}
+void FeedClient::update_logs(const FeedLogUpdate& update, TimePoint now) {
+  implementation_->update_logs(update, now);
+}
+void FeedClient::set_controller_reachable(bool is_reachable) {
+  implementation_->get_reader().set_controller_reachable(is_reachable);
 }
 void FeedClient::handle_event(const Event& event, TimePoint now) {
   implementation_->handle_event(event, now);

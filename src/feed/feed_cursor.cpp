@@ -56,6 +56,8 @@ std::string format_feed_cursor(const FeedCursor& cursor) {
     for (const auto& [begin, end] : position.skipped_ranges) text += fmt::format("+{}-{}", begin, end);
     if (position.final_writer_hash != 0) text += fmt::format("={:016x}", position.final_writer_hash);
   }
+  if (cursor.finished_serial > 0)
+    text += fmt::format("<{}:{:016x}", cursor.finished_serial, cursor.finished_digest);
   if (cursor.overtaking_offsets) {
     text += kOvertakingFlag;
     for (const auto& [connection, offset] : *cursor.overtaking_offsets)
@@ -85,6 +87,8 @@ FeedCursor parse_feed_cursor(std::string_view text) {
       position.skipped_ranges[*begin] = parse_cursor_field(rest, '-', 10).value_or(0);
     position.final_writer_hash = parse_cursor_field(rest, '=', 16).value_or(0);
   }
+  cursor.finished_serial = parse_cursor_field(rest, '<', 10).value_or(0);
+  cursor.finished_digest = parse_cursor_field(rest, ':', 16).value_or(0);
   if (consume_flag(rest, kOvertakingFlag)) {
     auto& offsets = cursor.overtaking_offsets.emplace();
     while (const std::optional<std::uint64_t> connection = parse_cursor_field(rest, '^', 16))

@@ -2,7 +2,7 @@
 #pragma once
 
 #include "hst/log_payload.h"
-#include "storage/catalog.h"
+#include "storage/encoding.h"
 #include "storage/log_source.h"
 #include "storage/records.h"
 
@@ -13,42 +13,34 @@ inline constexpr std::uint8_t kPreface = 0;
 
 // Selects the records. It is the first message.
 struct Subscription {
-  static constexpr std::uint8_t kType = 1;
+  static constexpr std::uint8_t kType = 6;
   std::uint32_t share_index = 0;
   std::uint32_t share_count = 1;
   std::string account;
-  struct Extension {
-    bool includes_events = false;
-    std::string consumer_name;
-    HST_WIRE_FIELDS(includes_events, consumer_name)
-  };
-  std::optional<Extension> extension;
+  bool includes_events = false;
+  std::string consumer_name;
 
-  bool includes_events() const { return extension && extension->includes_events; }
   // Requires share_index < share_count.
   bool includes_account(std::string_view name) const {
     if (!account.empty() && name != account) return false;
     return share_count == 1 ||
            (!name.empty() && storage::compute_checksum(to_bytes(name)) % share_count == share_index);
   }
-  HST_WIRE_FIELDS(share_index, share_count, account)
+  HST_WIRE_FIELDS(share_index, share_count, account, includes_events, consumer_name)
 };
 
 struct InventoryRequest {
-  static constexpr std::uint8_t kType = 2;
+  static constexpr std::uint8_t kType = 7;
   std::uint64_t round = 0;
-  // Absent while the consumer does not know how far behind it is.
-  struct Extension {
-    std::optional<SystemTime> unread_time;  // It has read all that was committed before. Empty means now.
-    HST_WIRE_FIELDS(unread_time)
-  };
-  std::optional<Extension> extension;
-  HST_WIRE_FIELDS(round)
+  // The consumer has read all that was committed before. Empty while it does not know how far behind it is.
+  std::optional<SystemTime> read_time;
+  HST_WIRE_FIELDS(round, read_time)
 };
 
-// Answered when the node holds that committed entry. It replaces an unanswered request for `log`.
+// Answered at once if the node holds that committed entry, and for the node's own log as soon as it does. It
+// replaces an unanswered request for `log`.
 struct ReadRequest {
-  static constexpr std::uint8_t kType = 3;
+  static constexpr std::uint8_t kType = 8;
   Incarnation log;
   std::uint64_t index = 0;
   HST_WIRE_FIELDS(log, index)
@@ -63,33 +55,26 @@ struct Dependency {
   HST_WIRE_FIELDS(log, position)
 };
 
-// In the answer to each round, in the last inventory of a process, and with `end_positions`.
-struct NodeReport {
-  SystemTime time;
-  bool has_last_record = false;           // The process will append no further record to its log.
-  std::vector<std::string> member_names;  // Of the node's directory. Empty if they have not changed.
-  // As in storage::PeerHistory. Absent if they have not changed.
-  std::optional<std::vector<std::string>> confirmed_names;
-  std::vector<Dependency> end_positions;  // Of those `changed_logs` that have expired entries.
-  HST_WIRE_FIELDS(time, has_last_record, member_names, confirmed_names, end_positions)
+// What one node holds of one log.
+struct LogDescription {
+  Incarnation log;
+  std::vector<storage::IndexRange> ranges;  // The committed entries, in ascending order.
+  storage::OpenCopy member;
+  bool has_links = true;  // False if a DeliveryLog wrote it, whose records name no predecessors.
+
+  bool is_empty() const { return ranges.empty() && member.generation == 0; }
+  bool operator==(const LogDescription&) const = default;
+  HST_WIRE_FIELDS(log, ranges, member, has_links)
 };
 
 // The changes since the previous one. It answers an InventoryRequest, and is also sent unasked.
 struct Inventory {
-  static constexpr std::uint8_t kType = 4;
+  static constexpr std::uint8_t kType = 9;
   std::uint64_t round = 0;  // Of the last request.
   Incarnation live_log;     // The log that the node writes.
-  std::vector<storage::LogDescription> changed_logs;
-  std::vector<Incarnation> removed_logs;
-  struct Extension {
-    SystemTime history_start_time;  // Only consumers of the previous release use it, and `end_times`.
-    std::vector<std::string> draining_peers;
-    std::vector<SystemTime> end_times;  // Of `changed_logs`.
-    std::optional<NodeReport> extension;
-    HST_WIRE_FIELDS(history_start_time, draining_peers, end_times)
-  };
-  std::optional<Extension> extension;
-  HST_WIRE_FIELDS(round, live_log, changed_logs, removed_logs)
+  SystemTime time;
+  std::vector<LogDescription> changed_logs;
+  HST_WIRE_FIELDS(round, live_log, time, changed_logs)
 };
 
 struct SelectedRecord {
@@ -98,8 +83,7 @@ struct SelectedRecord {
   Epoch epoch;
   StreamOffset begin_offset;
   StreamOffset end_offset;
-  Bytes payload;          // Without its account epoch.
-  Epoch account_epoch{};  // The reply's extension carries it.
+  Bytes payload;
   HST_WIRE_FIELDS(record_index, connection, epoch, begin_offset, end_offset, payload)
 };
 
@@ -108,7 +92,6 @@ inline bool is_selected(const SelectedRecord& record, const Subscription& subscr
 }
 
 struct SelectedEvent {
-  std::uint64_t entry_index = 0;
   std::uint64_t record_index = 0;  // It follows those of the entry's SelectedRecords.
   bool is_end = false;
   ConnectionId connection;
@@ -116,7 +99,7 @@ struct SelectedEvent {
   StreamOffset offset;
   CloseCause cause{};
   ReasonCode reason_code{};
-  HST_WIRE_FIELDS(entry_index, record_index, is_end, connection, account, offset, cause, reason_code)
+  HST_WIRE_FIELDS(record_index, is_end, connection, account, offset, cause, reason_code)
 };
 
 // An entry's activations, and its delivery records that the subscription includes or that have no account.
@@ -126,32 +109,22 @@ struct SelectedEntry {
   SystemTime time;
   std::vector<Dependency> dependencies;
   std::vector<SelectedRecord> records;
-  std::vector<SelectedEvent> events;  // The reply's extension carries them.
+  std::vector<SelectedEvent> events;
 
   bool is_empty() const { return dependencies.empty() && records.empty() && events.empty(); }
-  HST_WIRE_FIELDS(index, position, time, dependencies, records)
+  HST_WIRE_FIELDS(index, position, time, dependencies, records, events)
 };
 
 // It has the requested entry, and of later consecutive empty entries only the last. It has none if the node
 // could not read the first.
 struct ReadReply {
-  static constexpr std::uint8_t kType = 5;
+  static constexpr std::uint8_t kType = 10;
   Incarnation log;
   std::uint64_t begin_index = 0;
   std::vector<SelectedEntry> entries;
-  struct Extension {
-    // The last entry is a seal before which committed entries may be lost.
-    bool ends_with_lossy_seal = false;
-    std::vector<SelectedEvent> events;
-    struct AccountEpochs {
-      std::vector<Epoch> epochs;  // One for each record of `entries`.
-      HST_WIRE_FIELDS(epochs)
-    };
-    std::optional<AccountEpochs> extension;  // Absent if no record has an account epoch.
-    HST_WIRE_FIELDS(ends_with_lossy_seal, events)
-  };
-  std::optional<Extension> extension;
-  HST_WIRE_FIELDS(log, begin_index, entries)
+  bool ends_with_seal = false;
+  bool ends_with_loss = false;  // Committed entries may be missing before the last one.
+  HST_WIRE_FIELDS(log, begin_index, entries, ends_with_seal, ends_with_loss)
 };
 
 using Reply = std::variant<Inventory, ReadReply>;

@@ -12,8 +12,8 @@ namespace {
 Subscription make_subscription(const FeedOptions& options) {
   std::string name = options.name;
   if (!name.empty() && options.share_count > 1) name += fmt::format("/{}", options.share_index);
-  return {options.share_index, options.share_count, options.account,
-          Subscription::Extension{options.event_callback != nullptr, std::move(name)}};
+  return {options.share_index, options.share_count, options.account, options.event_callback != nullptr,
+          std::move(name)};
 }
 
 // A selection can only become narrower, because the cursor has passed the records outside the previous one.
@@ -36,22 +36,6 @@ void set_cursor_selection(FeedCursor& cursor, const FeedOptions& options) {
   cursor.account_hash = hash;
 }
 
-void move_extension_to_entries(ReadReply& reply) {
-  if (!reply.extension) return;
-  std::span<SelectedEvent> events = reply.extension->events;
-  std::span<const Epoch> account_epochs;
-  if (reply.extension->extension) account_epochs = reply.extension->extension->epochs;
-  for (SelectedEntry& entry : reply.entries) {
-    for (SelectedRecord& record : entry.records) {
-      if (account_epochs.empty()) break;
-      record.account_epoch = account_epochs.front();
-      account_epochs = account_epochs.subspan(1);
-    }
-    for (; !events.empty() && events.front().entry_index == entry.index; events = events.subspan(1))
-      entry.events.push_back(std::move(events.front()));
-  }
-}
-
 }  // namespace
 
 FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, FeedCallback callback)
@@ -59,7 +43,8 @@ FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, Fe
       skips_missing_records_(options.skip_missing_records),
       callback_(std::move(callback)),
       event_callback_(options.event_callback),
-      cluster_(subscription_, replica_count),
+      nodes_(subscription_),
+      table_(nodes_, replica_count),
       cursor_(options.cursor),
       has_start_(cursor_ != FeedCursor{}) {
   if (options.share_index >= options.share_count || options.account.size() > UINT8_MAX) {
@@ -79,6 +64,7 @@ FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, Fe
       position.committed_position = 0;
       position.is_abandoned = true;
     }
+    if (position.is_complete) position.is_abandoned = false;
     if (!position.is_complete) activate_log(id).was_abandoned = position.is_abandoned;
   }
   if (cursor_.has_skipped_links || cursor_.overtaking_offsets) enable_stream_tracker();
@@ -89,8 +75,63 @@ const FeedCursor& FeedReader::get_cursor() const {
   return has_start_ ? cursor_ : kDefaultCursor;
 }
 
+void FeedReader::set_nodes(const std::set<std::string>& names, TimePoint now) {
+  for (const std::string& name : nodes_.set_nodes(names, now)) {
+    table_.forget_node(name);
+    reset_requests(name);
+  }
+}
+
+void FeedReader::update_logs(const FeedLogUpdate& update) {
+  table_.apply_update(update);
+  for (const LogRecord& record : update.records) handle_record(record.log);
+  for (const auto& [id, index] : update.floors) {
+    if (logs_.contains(id)) activate_log(id);
+  }
+  is_catch_up_check_due_ = true;
+}
+
+void FeedReader::handle_record(Incarnation id) {
+  const LogView& view = table_.get_log(id);
+  const auto position = cursor_.positions.find(id);
+  if (position == cursor_.positions.end()) {
+    if (!finished_logs_.add_unlisted_log(id, view.serial, view.is_finished)) activate_log(id);
+  } else if (!position->second.is_complete) {
+    activate_log(id);
+  } else if (finished_logs_.is_verified() && view.is_finished) {
+    finished_logs_.add_complete_log(id, view.serial);
+    ++status_.entry_count;
+  }
+}
+
+void FeedReader::verify_finished_logs() {
+  if (finished_logs_.is_verified()) return;
+  const bool is_skip = !finished_logs_.matches_cursor();
+  if (is_skip && !(skips_missing_records_ && table_.is_verified() && nodes_.has_current_inventories()))
+    return;
+  std::vector<Incarnation> logs = finished_logs_.accept_logs();
+  if (is_skip) {
+    skip_lost_entries();
+    ++status_.entry_count;
+    // A backup can have logs that have finished since, and the cursor has read those.
+    for (const Incarnation id : logs) {
+      if (table_.get_log(id).serial <= cursor_.finished_serial && !table_.find_writer(id))
+        cursor_.positions[id].is_complete = true;
+    }
+  }
+  for (const auto& [id, position] : cursor_.positions) {
+    if (table_.get_log(id).has_record) logs.push_back(id);
+  }
+  for (const Incarnation id : logs) handle_record(id);
+}
+
 void FeedReader::open_channel(const std::string& node_name) {
-  cluster_.open_channel(node_name);
+  table_.forget_node(node_name);
+  nodes_.open_channel(node_name);
+  reset_requests(node_name);
+}
+
+void FeedReader::reset_requests(const std::string& node_name) {
   for (auto& [id, log] : logs_) {
     log.fetcher.handle_reconnection(node_name);
     log.scanner.handle_reconnection(node_name);
@@ -99,8 +140,8 @@ void FeedReader::open_channel(const std::string& node_name) {
 }
 
 bool FeedReader::read_replies(const std::string& node_name, TimePoint now) {
-  cluster_.record_reply(node_name, now);
-  FrameChannel& channel = cluster_.get_channel(node_name);
+  nodes_.record_reply(node_name, now);
+  FrameChannel& channel = nodes_.get_channel(node_name);
   while (std::optional<Reply> reply = channel.read_message<Reply>()) {
     std::visit(Overloaded{[&](Inventory& inventory) { handle_inventory(node_name, inventory); },
                           [&](ReadReply& entries) { handle_read_reply(node_name, std::move(entries), now); }},
@@ -110,15 +151,15 @@ bool FeedReader::read_replies(const std::string& node_name, TimePoint now) {
 }
 
 bool FeedReader::advance_time(TimePoint now) {
-  cluster_.advance_time(now);
-  const bool has_inventories = cluster_.has_initial_inventories();
+  nodes_.advance_time(now);
+  const bool has_inventories = nodes_.has_initial_inventories();
   const bool is_poll =
       std::exchange(had_initial_inventories_, has_inventories) != has_inventories || now >= poll_time_;
   if (is_poll) {
     poll_time_ = now + kPollInterval;
     for (auto& [id, log] : logs_) due_logs_.emplace_hint(due_logs_.end(), id, &log);
   }
-  const std::uint64_t initial_entry_count = status_.entry_count;
+  verify_finished_logs();
   const auto get_state = [&] {
     return std::tuple{status_.entry_count, requested_round_, cursor_.has_skipped_links};
   };
@@ -129,8 +170,7 @@ bool FeedReader::advance_time(TimePoint now) {
     if (has_start_ || (has_inventories && !is_searching_start())) deliver_ready_entries();
     if (get_state() == previous_state) break;
   }
-  if (is_poll && streams_ && !cursor_.has_skipped_links && !cursor_.overtaking_offsets &&
-      are_logs_replicated()) {
+  if (is_poll && streams_ && !cursor_.has_skipped_links && !cursor_.overtaking_offsets && are_logs_linked()) {
     streams_.reset();
     requested_round_ = resolution_round_ = scanned_round_ = 0;
   }
@@ -139,24 +179,23 @@ bool FeedReader::advance_time(TimePoint now) {
   const bool was_caught_up = status_.is_caught_up;
   if (!was_caught_up && (std::exchange(is_catch_up_check_due_, false) || is_poll)) update_catch_up();
   // A consumer may exit as soon as it has caught up, so it reports that progress at once.
-  if (cluster_.is_round_due() || status_.is_caught_up != was_caught_up) {
-    cluster_.set_progress(measure_progress());
-    cluster_.start_round(cluster_.get_next_round());
+  if (nodes_.is_round_due() || status_.is_caught_up != was_caught_up) {
+    nodes_.set_progress(measure_progress());
+    nodes_.start_round(nodes_.get_next_round());
   }
-  return has_start_ && status_.entry_count != initial_entry_count;
+  return has_start_ && status_.entry_count != std::exchange(reported_entry_count_, status_.entry_count);
 }
 
 void FeedReader::request_entries(Incarnation id, ActiveLog& log, TimePoint now) {
   request_scan(id, log, now);
   if (is_searching_start()) return;
-  log.fetcher.request_entries(cluster_, now);
-  if (!log.is_replicated) return;
-  const LogView& view = cluster_.get_log(id);
-  const std::uint64_t index =
-      is_seal_unread(id, log) ? view.get_end_index() - 1 : view.find_gap_end(log.fetcher.get_end_index());
-  if (index == log.fetcher.get_end_index() || (index == log.probed_index && !has_reached_end(id))) return;
+  log.fetcher.request_entries(table_, nodes_, now);
+  if (!log.has_links) return;
+  const LogView& view = table_.get_log(id);
+  const std::uint64_t index = view.find_gap_end(log.fetcher.get_end_index());
+  if (index == log.fetcher.get_end_index() || index == log.probed_index) return;
   if (index != log.prober.get_end_index()) log.prober.skip_to(index);
-  log.prober.request_entries(cluster_, now);
+  log.prober.request_entries(table_, nodes_, now);
 }
 
 FeedReader::ActiveLog& FeedReader::activate_log(Incarnation id) {
@@ -167,47 +206,30 @@ FeedReader::ActiveLog& FeedReader::activate_log(Incarnation id) {
     entry->second.read_time = view_time_;
     cursor_.precedes_all_logs = false;
   }
+  if (entry->second.has_links && !table_.get_log(id).has_links) {
+    entry->second.has_links = false;
+    enable_stream_tracker();
+  }
   return *(due_logs_[id] = &entry->second);
 }
 
 void FeedReader::handle_inventory(const std::string& node_name, const Inventory& inventory) {
-  cluster_.handle_inventory(node_name, inventory);
-  const bool had_skipped_records = status_.has_skipped_records;
-  for (const storage::LogDescription& description : inventory.changed_logs) {
-    if (FeedCursor::Position& position = cursor_.positions[description.log]; position.is_complete) {
-      // A log whose skip has become final has returned. After another skip, only the next run can report
-      // that.
-      if (!had_skipped_records && !description.ranges.empty() && std::exchange(position.is_abandoned, false))
-        status_.has_skipped_records = true;
-      continue;
-    }
-    ActiveLog& log = activate_log(description.log);
-    log.is_replicated = log.is_replicated && description.is_replicated();
-    if (!log.is_replicated) enable_stream_tracker();
-  }
-  // A log without replication gets its end index only at its node's next start, which a removed node never
-  // has.
-  const auto live_log = logs_.find(inventory.live_log);
-  if (live_log != logs_.end() && !live_log->second.is_replicated && inventory.extension &&
-      inventory.extension->extension && inventory.extension->extension->has_last_record) {
-    ActiveLog& log = activate_log(inventory.live_log);
-    log.final_index = cluster_.get_log(inventory.live_log).get_committed_index();
-    log.writer_hash = hash_node_name(node_name);
+  nodes_.handle_inventory(node_name, inventory);
+  table_.handle_inventory(node_name, inventory);
+  for (const LogDescription& description : inventory.changed_logs) {
+    if (logs_.contains(description.log)) activate_log(description.log);
   }
 }
 
 void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply, TimePoint now) {
   const Incarnation id = reply.log;
-  // An older node omits the events, so the request times out and goes to the next holder.
-  if (!logs_.contains(id) || reply.entries.empty() || (event_callback_ && !reply.extension)) return;
+  if (!logs_.contains(id) || reply.entries.empty()) return;
   ActiveLog& log = activate_log(id);
-  move_extension_to_entries(reply);
-  if (const std::uint64_t end_index = cluster_.get_log(id).get_end_index();
-      reply.begin_index < end_index && reply.entries.back().index + 1 >= end_index) {
-    // A cursor beyond the seal's position shows a loss that no member has detected.
-    log.is_seal_lossy =
-        (reply.extension && reply.extension->ends_with_lossy_seal) ||
-        (log.is_replicated && cursor_.positions.at(id).committed_position > reply.entries.back().position);
+  // The record may come later, and may name a repetition of the seal in a later generation.
+  if (reply.ends_with_seal) {
+    const std::optional<LogEnd>& recorded_end = table_.get_log(id).end;
+    table_.set_end(id, {reply.entries.back().index + 1, reply.entries.back().position,
+                        reply.ends_with_loss || (recorded_end && recorded_end->may_lack_entries)});
   }
   if (log.prober.is_expected(reply)) {
     log.prober.skip_reply(node_name, reply, now);
@@ -227,7 +249,7 @@ void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply
   }
   // Until a scan has finished, the fetched entries may all have to wait.
   if (!has_scanned_links() && reply.begin_index < log.link_target_index) ++status_.backlog_progress_count;
-  log.fetcher.add_reply(node_name, std::move(reply), cluster_.get_next_round(), now);
+  log.fetcher.add_reply(node_name, std::move(reply), nodes_.get_next_round(), now);
 }
 
 void FeedReader::deliver_ready_entries() {
@@ -242,13 +264,13 @@ void FeedReader::deliver_ready_entries() {
     skip_missing_range(id, *log, log->fetcher.get_end_index());
     update_abandonment(id, *log);
     update_read_time(id, *log);
-    return try_complete_log(id, *log);
+    return try_complete_log(id);
   });
 }
 
 bool FeedReader::try_deliver_entry(Incarnation id, ActiveLog& log) {
   const FetchedEntry* entry = log.fetcher.get_first_entry();
-  if (!entry || (entry->is_lossy_seal && !skips_missing_records_)) return false;
+  if (!entry || (entry->follows_loss && !skips_missing_records_)) return false;
   while (const Dependency* dependency = find_unmet_dependency(*entry)) {
     if (!try_skip_dependency(*dependency, entry->next_round)) return false;
   }
@@ -286,7 +308,7 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
                      event.connection, event.offset, event.is_end ? event.cause : CloseCause::kCompleted,
                      event.reason_code, entry.time});
   }
-  if (entry.is_lossy_seal) skip_lost_entries();
+  if (entry.follows_loss) skip_lost_entries();
   log.backlog_time = entry.time;
   const std::uint64_t previous_index = std::exchange(position.entry_index, entry.index + 1);
   position.record_index = 0;
@@ -300,51 +322,51 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
   apply_skipped_ranges(id, log);
 }
 
-bool FeedReader::try_complete_log(Incarnation id, const ActiveLog& log) {
-  if (!has_reached_end(id) && !is_writer_removed(id)) return false;
-  if (is_seal_unread(id, log)) {
-    const LogView& view = cluster_.get_log(id);
-    if (!may_skip(id) || !view.list_holders(view.get_end_index() - 1).empty()) return false;
-    skip_lost_entries();
-  } else if (log.is_seal_lossy == true || is_beyond_recovered_end(id, log)) {
+bool FeedReader::try_complete_log(Incarnation id) {
+  if (is_log_obsolete(id)) {
+    // A log of which nothing was read is read from its start if it ever gets a record.
+    if (cursor_.positions.at(id) == FeedCursor::Position{}) {
+      cursor_.positions.erase(id);
+      logs_.erase(id);
+      cursor_.precedes_all_logs = has_start_ && cursor_.positions.empty();
+      ++status_.entry_count;
+      return is_catch_up_check_due_ = true;
+    }
+  } else if (!has_reached_end(id)) {
+    return false;
+  } else if (table_.get_log(id).end->may_lack_entries || is_beyond_end(id)) {
     if (!skips_missing_records_) return false;
     skip_lost_entries();
   }
+  complete_log(id);
+  return true;
+}
+
+void FeedReader::complete_log(Incarnation id) {
   cursor_.positions.at(id) = {.is_complete = true};
   logs_.erase(id);
   ++status_.entry_count;
-  return is_catch_up_check_due_ = true;
+  is_catch_up_check_due_ = true;
+  if (table_.get_log(id).has_record) handle_record(id);
 }
 
 bool FeedReader::has_reached_end(Incarnation id) const {
-  const std::uint64_t end_index = cluster_.get_log(id).get_end_index();
-  return end_index > 0 && cursor_.positions.at(id).entry_index >= end_index;
+  const std::optional<LogEnd>& end = table_.get_log(id).end;
+  return end && cursor_.positions.at(id).entry_index >= end->index;
 }
 
-// Recovery represents an uncertain end as one more entry, which no node holds.
-bool FeedReader::is_beyond_recovered_end(Incarnation id, const ActiveLog& log) const {
-  if (log.is_replicated || !has_reached_end(id)) return false;
-  const LogView& view = cluster_.get_log(id);
-  const std::uint64_t end_index = view.get_end_index();
-  const bool is_end_uncertain =
-      view.get_expired_index() < end_index && view.list_holders(end_index - 1).empty();
-  return cursor_.positions.at(id).committed_position > end_index - (is_end_uncertain ? 1 : 0);
-}
-
-// The consumer may have read beyond the seal's index before the disks that held those entries were lost. A
-// seal that has expired matters only in that case.
-bool FeedReader::is_seal_unread(Incarnation id, const ActiveLog& log) const {
-  if (!log.is_replicated || log.is_seal_lossy.has_value() || !has_reached_end(id)) return false;
-  const LogView& view = cluster_.get_log(id);
-  return view.get_expired_index() < view.get_end_index() ||
-         !view.list_holders(view.get_end_index() - 1).empty() ||
-         cursor_.positions.at(id).entry_index > view.get_committed_index();
+// Such a cursor shows a loss that no member has detected.
+bool FeedReader::is_beyond_end(Incarnation id) const {
+  const std::optional<LogEnd>& end = table_.get_log(id).end;
+  const FeedCursor::Position& position = cursor_.positions.at(id);
+  if (!end) return false;
+  return end->position ? position.committed_position > *end->position : position.entry_index > end->index;
 }
 
 const Dependency* FeedReader::find_unmet_dependency(const FetchedEntry& entry) const {
   const auto dependency = std::ranges::find_if(entry.dependencies, [&](const Dependency& required) {
     const auto known = cursor_.positions.find(required.log);
-    if (known == cursor_.positions.end()) return true;
+    if (known == cursor_.positions.end()) return !finished_logs_.contains(required.log);
     const FeedCursor::Position& position = known->second;
     if (position.is_complete ||
         std::max(position.committed_position, position.skipped_position) >= required.position)
@@ -353,8 +375,9 @@ const Dependency* FeedReader::find_unmet_dependency(const FetchedEntry& entry) c
     // passed.
     if (const FetchedEntry* next_entry = logs_.at(required.log).fetcher.get_first_entry())
       return next_entry->position <= required.position;
-    return !cluster_.has_writer_answered(required.log, entry.next_round) ||
-           position.entry_index < cluster_.get_log(required.log).get_committed_index() ||
+    const std::string* writer_name = table_.find_writer(required.log);
+    return !writer_name || !nodes_.has_answered(*writer_name, entry.next_round) ||
+           position.entry_index < table_.get_log(required.log).get_committed_index() ||
            position.entry_index == 0;
   });
   return dependency == entry.dependencies.end() ? nullptr : &*dependency;

@@ -4,6 +4,7 @@
 // a skip that the user has allowed and that the status reports.
 #pragma once
 
+#include "feed/finished_logs.h"
 #include "feed/log_fetcher.h"
 #include "feed/stream_tracker.h"
 #include "hst/feed_types.h"
@@ -20,10 +21,13 @@ class FeedReader {
   FeedReader(const FeedReader&) = delete;
   FeedReader& operator=(const FeedReader&) = delete;
 
-  void set_nodes(const std::vector<FeedNode>& nodes, TimePoint now) { cluster_.set_nodes(nodes, now); }
+  // As in FeedClient.
+  void set_nodes(const std::set<std::string>& names, TimePoint now);
+  void update_logs(const FeedLogUpdate& update);
+  void set_controller_reachable(bool is_reachable) { is_controller_reachable_ = is_reachable; }
   // After the connection to a node has ended: starts the stream of the next one.
   void open_channel(const std::string& node_name);
-  FrameChannel& get_channel(const std::string& node_name) { return cluster_.get_channel(node_name); }
+  FrameChannel& get_channel(const std::string& node_name) { return nodes_.get_channel(node_name); }
   // Handles the input of that node's channel. Returns false if it is invalid.
   bool read_replies(const std::string& node_name, TimePoint now);
   // Delivers the records that are ready, and writes requests to the channels. Returns whether the cursor
@@ -35,21 +39,18 @@ class FeedReader {
   FeedStatus get_status() const;
   bool is_caught_up() const { return status_.is_caught_up; }
   // The nodes whose channels have been used since the last call.
-  std::set<std::string> take_used_channels() { return cluster_.take_used_channels(); }
-  std::vector<std::string> list_unreachable_nodes() const { return cluster_.list_unreachable_nodes(); }
+  std::set<std::string> take_used_channels() { return nodes_.take_used_channels(); }
+  std::vector<std::string> list_unreachable_nodes() const { return nodes_.list_unreachable_nodes(); }
 
  private:
   // A log that has not been delivered to its end.
   struct ActiveLog {
     LogFetcher fetcher;
     LogFetcher scanner;  // Runs ahead of `fetcher` up to `resolution_index`, and keeps no entry.
-    LogFetcher prober;   // Reads the entry behind a missing range, or a seal that the cursor has passed.
+    LogFetcher prober;   // Reads the entry behind a missing range.
     std::optional<std::uint64_t> probed_index;  // Of the last reply to `prober`.
-    std::optional<bool> is_seal_lossy;          // Set by a reply that has the last entry of the ended log.
-    bool is_replicated = true;
-    bool was_abandoned = false;              // In the initial cursor, or since then.
-    std::uint64_t final_index = UINT64_MAX;  // Its writer has announced that no record follows.
-    std::uint64_t writer_hash = 0;           // Of that writer's name.
+    bool has_links = true;
+    bool was_abandoned = false;  // In the initial cursor, or since then.
     // What it must have fetched or scanned before `resolution_round_` resolves an unknown predecessor.
     std::uint64_t resolution_index = 0;
     // The entries before `link_source_index` were committed before `link_round_`. Links in such entries of
@@ -65,24 +66,28 @@ class FeedReader {
 
   // feed_reader.cpp: replies, requests and delivery.
   ActiveLog& activate_log(Incarnation id);
+  // Starts to read a log that has a record, or removes a complete one from the cursor.
+  void handle_record(Incarnation id);
+  void verify_finished_logs();
+  void reset_requests(const std::string& node_name);
+  void complete_log(Incarnation id);
   void handle_inventory(const std::string& node_name, const Inventory& inventory);
   void handle_read_reply(const std::string& node_name, ReadReply reply, TimePoint now);
   void request_entries(Incarnation id, ActiveLog& log, TimePoint now);
   void deliver_ready_entries();
   bool try_deliver_entry(Incarnation id, ActiveLog& log);
   void deliver_entry(Incarnation id, ActiveLog& log);
-  bool try_complete_log(Incarnation id, const ActiveLog& log);
+  bool try_complete_log(Incarnation id);
   bool has_reached_end(Incarnation id) const;
-  // Whether the cursor has passed entries that a log without replication has lost since.
-  bool is_beyond_recovered_end(Incarnation id, const ActiveLog& log) const;
-  bool is_seal_unread(Incarnation id, const ActiveLog& log) const;
+  // Whether the cursor has passed entries that the ended log has lost since.
+  bool is_beyond_end(Incarnation id) const;
   const Dependency* find_unmet_dependency(const FetchedEntry& entry) const;
 
   // feed_reader_skips.cpp: the starting point, and all other ways to pass an entry without delivering it.
   void try_fix_start();
   void fix_start();
   // Retention has removed entries, so the starting point needs a complete view and a finished scan.
-  bool is_searching_start() const { return !has_start_ && cluster_.has_expired_entries(); }
+  bool is_searching_start() const { return !has_start_ && table_.has_expired_entries(); }
   // Adds the missing range at `index` to the cursor, if the consumer may skip it.
   void skip_missing_range(Incarnation id, ActiveLog& log, std::uint64_t index);
   void add_skipped_range(Incarnation id, ActiveLog& log, storage::IndexRange range);
@@ -94,11 +99,8 @@ class FeedReader {
   void update_abandonment(Incarnation id, ActiveLog& log);
   // Whether no reachable node holds the log, or knows of the entries that the cursor has passed.
   bool is_log_missing(Incarnation id) const;
-  // Whether the cursor has passed the log's last record, and its writer is down or removed. A running writer
-  // that lacks the log has lost its disk, or was restored from an older backup.
-  bool has_writer_left(Incarnation id) const;
-  // Whether that writer is removed, and no node holds the log. A later node may have the same name.
-  bool is_writer_removed(Incarnation id) const;
+  // Whether the log has no record, and the cursor shows that nothing of it is unread or was ever read.
+  bool is_log_obsolete(Incarnation id) const;
   // Whether nothing waits for the log while it is missing.
   bool may_be_missing(Incarnation id) const;
   // Whether nothing waits for those entries of the log that no reachable node holds.
@@ -120,7 +122,7 @@ class FeedReader {
   // Whether the first entry of `log` has no undelivered predecessor. It requests a scan if that is unknown.
   bool check_stream_order(Incarnation id, const ActiveLog& log);
   bool has_scanned_links() const { return link_round_ > 0 && scanned_round_ >= link_round_; }
-  bool are_logs_replicated() const;
+  bool are_logs_linked() const;
 
   // feed_reader_overtakes.cpp: the order of records whose node or disk returns after a skip.
   // Adds `record` to the stream tracker and the cursor. Returns whether a later record has overtaken it.
@@ -129,12 +131,10 @@ class FeedReader {
   bool precedes_overtaking_offset(ConnectionId connection, StreamOffset offset) const;
   // Call it for a skip of records that may return.
   void start_overtaking();
-  // For a gap that no missing log of the cursor explains.
-  void add_unidentified_log();
   // Creates cursor_.overtaking_offsets if it is absent.
   std::map<ConnectionId, StreamOffset>& enable_overtaking_offsets();
   void add_overtaking_offset(ConnectionId connection, StreamOffset offset);
-  bool has_absent_nodes() const;
+  // Whether a log may have committed entries that only unreachable nodes or absent disks hold.
   bool has_missing_logs() const;
   // Whether the consumer may pass records that exist only on unreachable nodes, or on disks that are absent.
   bool may_miss_predecessors() const;
@@ -144,6 +144,7 @@ class FeedReader {
   // feed_reader_status.cpp: completeness, lag and blockers.
   void update_read_time(Incarnation id, ActiveLog& log) const;
   std::optional<ReadProgress> measure_progress();
+  bool knows_all_logs() const { return table_.knows_all_logs() && finished_logs_.is_verified(); }
   void update_catch_up();
   std::optional<std::string> describe_blocker(Incarnation id, const ActiveLog& log) const;
   std::optional<std::string> describe_unavailable_entry(Incarnation id, const ActiveLog& log) const;
@@ -152,16 +153,19 @@ class FeedReader {
   const bool skips_missing_records_;
   const FeedCallback callback_;
   const std::function<void(const SessionEvent&)> event_callback_;
-  ClusterView cluster_;
+  NodeChannels nodes_;
+  LogTable table_;
+  bool is_controller_reachable_ = true;
   FeedCursor cursor_;
   bool has_start_;
+  FinishedLogs finished_logs_{cursor_};
   std::map<Incarnation, ActiveLog> logs_;
   // Those that have buffered entries or new input. The others need attention only once per poll interval.
   std::map<Incarnation, ActiveLog*> due_logs_;
   TimePoint poll_time_ = TimePoint::min();
   bool had_initial_inventories_ = false;
   bool is_catch_up_check_due_ = false;
-  std::optional<StreamTracker> streams_;  // While an active log is not replicated, or links were skipped.
+  std::optional<StreamTracker> streams_;  // While an active log has no links, or links were skipped.
   // An entry's predecessors were committed before it, so a scan up to the inventories of a later round finds
   // them.
   std::uint64_t requested_round_ = 0;
@@ -173,8 +177,9 @@ class FeedReader {
   bool is_scan_partial_ = false;    // may_miss_predecessors() has held since the start of the last scan.
   std::uint64_t return_round_ = 1;  // It starts after that has ended.
   std::optional<std::map<Incarnation, std::uint64_t>> return_indexes_;  // The logs' ends after that round.
-  std::optional<TimePoint> view_time_;  // The inventories list all logs that had a commit before it.
-  FeedStatus status_;                   // Without its lists.
+  std::optional<TimePoint> view_time_;      // The inventories list all logs that had a commit before it.
+  std::uint64_t reported_entry_count_ = 0;  // At the last result of advance_time().
+  FeedStatus status_;                       // Without its lists.
 };
 
 }  // namespace hst::feed

@@ -47,13 +47,6 @@ void FeedReader::start_overtaking() {
   is_scan_partial_ = true;
 }
 
-// No log has the incarnation zero, so it stays missing.
-void FeedReader::add_unidentified_log() {
-  cursor_.positions[Incarnation{}] = {.is_abandoned = true};
-  activate_log(Incarnation{});
-  start_overtaking();
-}
-
 std::map<ConnectionId, StreamOffset>& FeedReader::enable_overtaking_offsets() {
   return cursor_.overtaking_offsets ? *cursor_.overtaking_offsets : cursor_.overtaking_offsets.emplace();
 }
@@ -63,54 +56,50 @@ void FeedReader::add_overtaking_offset(ConnectionId connection, StreamOffset off
   stored_offset = std::max(stored_offset, offset);
 }
 
-bool FeedReader::has_absent_nodes() const {
-  return !cluster_.list_unreachable_nodes().empty() || !cluster_.list_unknown_members().empty();
-}
-
 bool FeedReader::has_missing_logs() const {
-  return std::ranges::any_of(
-      logs_, [&](const auto& entry) { return is_log_missing(entry.first) && !has_writer_left(entry.first); });
+  return std::ranges::any_of(logs_, [&](const auto& entry) {
+    return is_log_missing(entry.first) || !table_.covers_log(entry.first);
+  });
 }
 
 bool FeedReader::may_miss_predecessors() const {
-  if (!skips_missing_records_ && !cursor_.overtaking_offsets) return false;
-  if (!has_absent_nodes() && !has_missing_logs()) return false;
-  return cursor_.overtaking_offsets || !are_logs_replicated() || !cluster_.knows_all_logs();
+  // Without links, nothing shows which records follow those of an abandoned log.
+  const auto is_abandoned = [&](const auto& entry) { return may_be_missing(entry.first); };
+  if (!are_logs_linked() && std::ranges::any_of(logs_, is_abandoned)) return true;
+  return (skips_missing_records_ || cursor_.overtaking_offsets) &&
+         (has_missing_logs() || !table_.knows_all_logs());
 }
 
 // The offsets become obsolete if the skipped logs that no node holds are never read again.
 void FeedReader::try_discard_missing_logs() {
   if (!cursor_.overtaking_offsets || cursor_.overtaking_offsets->size() <= kMaxMissingLogOffsetCount ||
-      !cluster_.has_current_inventories() || has_absent_nodes())
+      !nodes_.has_current_inventories() || !nodes_.list_unreachable_nodes().empty())
     return;
-  const std::size_t discarded_count = std::erase_if(logs_, [&](const auto& entry) {
-    FeedCursor::Position& position = cursor_.positions.at(entry.first);
-    if (!position.is_abandoned || !is_log_missing(entry.first)) return false;
-    position = {.is_complete = true, .is_abandoned = true};
-    due_logs_.erase(entry.first);
-    return true;
-  });
-  if (discarded_count == 0) return;
-  skip_lost_entries();
-  ++status_.entry_count;
+  for (auto entry = logs_.begin(); entry != logs_.end();) {
+    const Incarnation id = entry++->first;
+    if (!cursor_.positions.at(id).is_abandoned || !is_log_missing(id)) continue;
+    due_logs_.erase(id);
+    complete_log(id);
+    skip_lost_entries();
+  }
 }
 
-// The offsets are obsolete once every node and log has returned, and the consumer has passed all that they
+// The offsets are obsolete once every log has returned, and the consumer has passed all that they
 // held then.
 void FeedReader::update_overtaking_offsets() {
   if (!streams_) return;
   try_discard_missing_logs();
   if (may_miss_predecessors()) {
     is_scan_partial_ = true;
-    return_round_ = cluster_.get_next_round();
+    return_round_ = nodes_.get_next_round();
     return return_indexes_.reset();
   }
   if (!cursor_.overtaking_offsets) return return_indexes_.reset();
   if (!return_indexes_) {
-    cluster_.start_round(return_round_);
-    if (!cluster_.is_round_complete(return_round_, /*ignores_unreachable_nodes=*/false)) return;
+    nodes_.start_round(return_round_);
+    if (!nodes_.is_round_complete(return_round_)) return;
     return_indexes_.emplace();
-    for (const auto& [id, log] : logs_) (*return_indexes_)[id] = cluster_.get_saved_index(id);
+    for (const auto& [id, log] : logs_) (*return_indexes_)[id] = table_.get_saved_index(id);
   }
   for (const auto& [id, index] : *return_indexes_) {
     if (logs_.contains(id) && !has_reached_index(id, cursor_.positions.at(id).entry_index, index)) return;

@@ -9,8 +9,9 @@ void FeedReader::enable_stream_tracker() {
   if (streams_) return;
   streams_.emplace(subscription_, [this](Incarnation id, std::uint64_t index) {
     const auto log = logs_.find(id);
+    if (log == logs_.end()) return false;
     const std::uint64_t next_index = cursor_.positions.at(id).entry_index;
-    return log != logs_.end() && index >= next_index &&
+    return index >= next_index &&
            (log->second.fetcher.get_first_entry() || !may_skip_remainder(id, next_index));
   });
   for (auto& [id, log] : logs_) {
@@ -39,15 +40,15 @@ void FeedReader::add_scanned_reply(const std::string& node_name, const ReadReply
     ++status_.backlog_progress_count;
 }
 
-bool FeedReader::are_logs_replicated() const {
-  return std::ranges::all_of(logs_, [](const auto& entry) { return entry.second.is_replicated; });
+bool FeedReader::are_logs_linked() const {
+  return std::ranges::all_of(logs_, [](const auto& entry) { return entry.second.has_links; });
 }
 
 void FeedReader::advance_scan() {
   update_overtaking_offsets();
-  if (cursor_.has_skipped_links && link_round_ == 0 && cluster_.has_current_inventories()) {
-    requested_round_ = link_round_ = cluster_.get_next_round();
-    for (auto& [id, log] : logs_) log.link_source_index = cluster_.get_log(id).get_committed_index();
+  if (cursor_.has_skipped_links && link_round_ == 0 && nodes_.has_current_inventories()) {
+    requested_round_ = link_round_ = nodes_.get_next_round();
+    for (auto& [id, log] : logs_) log.link_source_index = table_.get_log(id).get_committed_index();
   }
   if (resolution_round_ < requested_round_) try_start_scan();
   if (scanned_round_ < resolution_round_) {
@@ -74,18 +75,14 @@ void FeedReader::advance_scan() {
 }
 
 void FeedReader::try_start_scan() {
-  cluster_.start_round(requested_round_);
-  // Any one node can have the only copy of a log without replication.
-  if (!cluster_.has_current_inventories() ||
-      !cluster_.is_round_complete(requested_round_, are_logs_replicated() || skips_missing_records_))
-    return;
+  nodes_.start_round(requested_round_);
+  if (!nodes_.has_current_inventories() || !nodes_.is_round_complete(requested_round_)) return;
   const auto has_known_end = [&](const auto& entry) {
-    return is_log_missing(entry.first) ? may_skip(entry.first) : cluster_.covers_log(entry.first);
+    return is_log_missing(entry.first) ? may_skip(entry.first) : table_.covers_log(entry.first);
   };
-  if (!skips_missing_records_ && !(std::ranges::all_of(logs_, has_known_end) && cluster_.knows_all_logs()))
-    return;
+  if (!skips_missing_records_ && !(std::ranges::all_of(logs_, has_known_end) && knows_all_logs())) return;
   for (auto& [id, log] : logs_) {
-    log.resolution_index = std::max(cluster_.get_saved_index(id), log.fetcher.get_end_index());
+    log.resolution_index = std::max(table_.get_saved_index(id), log.fetcher.get_end_index());
     if (resolution_round_ < link_round_) log.link_target_index = log.resolution_index;
     due_logs_[id] = &log;
   }
@@ -100,13 +97,13 @@ void FeedReader::request_scan(Incarnation id, ActiveLog& log, TimePoint now) {
       index == log.fetcher.get_end_index() && !log.fetcher.is_full() && !is_searching_start();
   if (index >= log.resolution_index || is_fetched) return;
   if (index > log.scanner.get_end_index()) log.scanner.skip_to(index);
-  log.scanner.request_entries(cluster_, now);
+  log.scanner.request_entries(table_, nodes_, now);
 }
 
 bool FeedReader::has_reached_index(Incarnation id, std::uint64_t index, std::uint64_t target_index) const {
   if (index >= target_index) return true;
   // The target can include entries that a seal has since discarded.
-  const std::uint64_t end_index = cluster_.get_log(id).get_end_index();
+  const std::uint64_t end_index = table_.get_log(id).get_end_index();
   return (end_index > 0 && index >= end_index) || may_skip_remainder(id, index);
 }
 
@@ -119,18 +116,17 @@ std::uint64_t FeedReader::get_scanned_index(Incarnation id, const ActiveLog& log
 }
 
 bool FeedReader::check_stream_order(Incarnation id, const ActiveLog& log) {
-  if (log.is_replicated && !cursor_.has_skipped_links) return true;
+  if (log.has_links && !cursor_.has_skipped_links) return true;
   const FetchedEntry& entry = *log.fetcher.get_first_entry();
   const Continuity continuity = streams_->get_continuity(id, entry);
   if (continuity == Continuity::kPredecessorBuffered) return false;
-  if (log.is_replicated) return has_scanned_links();
+  if (log.has_links) return has_scanned_links();
   if (continuity == Continuity::kContiguous) return true;
   requested_round_ = std::max(requested_round_, entry.next_round);
   if (scanned_round_ < entry.next_round || (continuity == Continuity::kGap && !skips_missing_records_))
     return false;
   if (continuity != Continuity::kGap) return true;
   status_.has_skipped_records = true;
-  if (!cursor_.has_skipped_links && !has_missing_logs()) add_unidentified_log();
   return true;
 }
 

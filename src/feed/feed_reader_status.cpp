@@ -10,8 +10,8 @@ namespace hst::feed {
 // Requires that no entry of `log` is buffered.
 void FeedReader::update_read_time(Incarnation id, ActiveLog& log) const {
   const std::uint64_t index = log.fetcher.get_end_index();
-  const bool is_read = index >= cluster_.get_saved_index(id) && !is_log_missing(id) &&
-                       cluster_.covers_log(id) && !has_reached_end(id);
+  const bool is_read = index >= table_.get_saved_index(id) && !is_log_missing(id) && table_.covers_log(id) &&
+                       !has_reached_end(id);
   if (!is_read && !may_skip_remainder(id, index)) return;
   log.backlog_time.reset();
   log.read_time = view_time_;
@@ -19,8 +19,9 @@ void FeedReader::update_read_time(Incarnation id, ActiveLog& log) const {
 
 std::optional<ReadProgress> FeedReader::measure_progress() {
   if (!has_start_) return std::nullopt;
-  if (cluster_.has_current_inventories() && cluster_.knows_all_logs())
-    view_time_ = std::max(view_time_, cluster_.find_answered_round_time());
+  if (nodes_.has_current_inventories() && knows_all_logs() &&
+      (is_controller_reachable_ || nodes_.list_unreachable_nodes().empty()))
+    view_time_ = std::max(view_time_, nodes_.find_answered_round_time());
   if (!view_time_) return std::nullopt;
   ReadProgress progress{.read_time = *view_time_};
   for (auto& [id, log] : logs_) {
@@ -41,45 +42,40 @@ std::optional<ReadProgress> FeedReader::measure_progress() {
 }
 
 void FeedReader::update_catch_up() {
-  if (!cluster_.has_current_inventories()) return;
+  if (!nodes_.has_current_inventories()) return;
   bool is_complete = has_start_ && !cursor_.has_skipped_links;
   for (auto& [id, log] : logs_) {
-    const LogView& view = cluster_.get_log(id);
+    const LogView& view = table_.get_log(id);
     if (is_log_missing(id)) {
       is_complete = is_complete && may_be_missing(id);
       continue;
     }
-    if (!cluster_.covers_log(id) && !skips_missing_records_) {
+    if (!table_.covers_log(id) && !skips_missing_records_) {
       is_complete = false;
       continue;
     }
     // A generation that a lost writer had started may have entries behind those reported first.
     if (std::exchange(log.generation, view.get_generation()) < view.get_generation() &&
-        !cluster_.find_writer(id))
+        !table_.find_writer(id))
       log.catch_up_index = UINT64_MAX;
-    log.catch_up_index = std::min(log.catch_up_index, cluster_.get_saved_index(id));
-    // A log that is still active at its end has a lossy or an unread seal.
+    log.catch_up_index = std::min(log.catch_up_index, table_.get_saved_index(id));
+    // A log that is still active at its end may lack entries.
     if (cursor_.positions.at(id).entry_index < log.catch_up_index || has_reached_end(id)) is_complete = false;
   }
-  status_.is_caught_up = is_complete && cluster_.knows_all_logs();
+  status_.is_caught_up = is_complete && knows_all_logs();
 }
 
 FeedStatus FeedReader::get_status() const {
   FeedStatus status = status_;
-  status.unreachable_nodes = cluster_.list_unreachable_nodes();
-  if (!cluster_.has_initial_inventories()) return status;
-  if (const std::vector<std::string> names = cluster_.list_required_nodes(); !names.empty()) {
-    status.blockers.push_back(
-        fmt::format("records may exist only on the unreachable nodes {}", fmt::join(names, ", ")));
+  status.unreachable_nodes = nodes_.list_unreachable_nodes();
+  if (!nodes_.has_initial_inventories()) return status;
+  status.blockers = table_.describe_unknown_logs();
+  if (table_.is_verified() && !finished_logs_.is_verified()) {
+    status.blockers.emplace_back(
+        "the controller lists other finished logs than the cursor has read, so the cursor is from another "
+        "cluster or the cluster was restored from a backup; restore the consumer too, or skip the missing "
+        "records");
   }
-  if (const std::set<std::string> names = cluster_.list_unknown_members(); !names.empty()) {
-    status.blockers.push_back(
-        fmt::format("the cluster has the nodes {}, which the consumer's cluster file or directory lacks",
-                    fmt::join(names, ", ")));
-  }
-  if (const std::vector<std::string> names = cluster_.list_older_nodes(); event_callback_ && !names.empty())
-    status.blockers.push_back(
-        fmt::format("the nodes {} need an upgrade to serve session events", fmt::join(names, ", ")));
   for (const auto& [id, log] : logs_) {
     if (const auto blocker = describe_blocker(id, log))
       status.blockers.push_back(fmt::format("log {:016x}: {}", id.get_value(), *blocker));
@@ -90,10 +86,10 @@ FeedStatus FeedReader::get_status() const {
 // The text stays the same for as long as the blocker does.
 std::optional<std::string> FeedReader::describe_blocker(Incarnation id, const ActiveLog& log) const {
   const FetchedEntry* entry = log.fetcher.get_first_entry();
-  if (entry ? entry->is_lossy_seal : has_reached_end(id) && log.is_seal_lossy == true)
+  if (entry ? entry->follows_loss : has_reached_end(id) && table_.get_log(id).end->may_lack_entries)
     return "a quorum of its group has lost its disks, so its last committed records may be missing";
-  if (!entry && is_beyond_recovered_end(id, log))
-    return "the cursor is beyond its end, so its disk was damaged or restored, and later records may be "
+  if (!entry && is_beyond_end(id))
+    return "the cursor is beyond its end, so disks were damaged or restored, and later records may be "
            "missing";
   // A running scan needs the entries behind the buffer too.
   if (!entry || scanned_round_ < requested_round_) {
@@ -103,7 +99,7 @@ std::optional<std::string> FeedReader::describe_blocker(Incarnation id, const Ac
     return fmt::format("entry {} follows position {} of log {:016x}", entry->index, dependency->position,
                        dependency->log.get_value());
   }
-  if (log.is_replicated) return std::nullopt;
+  if (log.has_links) return std::nullopt;
   const Continuity limit =
       scanned_round_ < entry->next_round ? Continuity::kContiguous : Continuity::kUnknown;
   if (streams_->get_continuity(id, *entry) <= limit) return std::nullopt;
@@ -112,24 +108,21 @@ std::optional<std::string> FeedReader::describe_blocker(Incarnation id, const Ac
 
 std::optional<std::string> FeedReader::describe_unavailable_entry(Incarnation id,
                                                                   const ActiveLog& log) const {
-  const LogView& view = cluster_.get_log(id);
+  const LogView& view = table_.get_log(id);
   if (is_log_missing(id)) {
     if (may_be_missing(id)) return std::nullopt;
-    if (!cluster_.list_unreachable_nodes().empty()) return "no reachable node holds it";
+    if (!nodes_.list_unreachable_nodes().empty()) return "no reachable node holds it";
     return "it is missing on every node, so disks were lost, removed or restored from a backup that is older "
            "than the cursor; restore the consumer too, or skip the missing records";
   }
   const bool is_scanning = log.fetcher.get_first_entry() || is_searching_start();
-  const std::uint64_t index = is_seal_unread(id, log) ? view.get_end_index() - 1
-                              : is_scanning           ? get_scanned_index(id, log)
-                                                      : log.fetcher.get_end_index();
+  const std::uint64_t index = is_scanning ? get_scanned_index(id, log) : log.fetcher.get_end_index();
   if (view.find_gap_end(index) > index) {
     return fmt::format("{} entry {}",
-                       index < view.get_expired_index() ? "retention has removed" : "no reachable node holds",
-                       index);
+                       index < view.floor_index ? "retention has removed" : "no reachable node holds", index);
   }
-  if (!cluster_.covers_log(id)) return "no quorum of its group is reachable, so its end is unknown";
-  if (index >= view.get_committed_index() && index < cluster_.get_saved_index(id))
+  if (!table_.covers_log(id)) return "no quorum of its group is reachable, so its end is unknown";
+  if (index >= view.get_committed_index() && index < table_.get_saved_index(id))
     return fmt::format("its group has not decided whether entry {} is committed", index);
   return std::nullopt;
 }

@@ -28,11 +28,8 @@ struct FeedService::Sessions : feed::ConsumerTable, std::map<ConnectionHandle, f
   feed::ConsumerFile file;
 };
 
-FeedService::FeedService(Endpoint& endpoint, LogSource& source, MemberLister list_members)
-    : endpoint_(endpoint),
-      source_(source),
-      list_members_(std::move(list_members)),
-      sessions_(std::make_unique<Sessions>(source.get_file_system())) {}
+FeedService::FeedService(Endpoint& endpoint, LogSource& source)
+    : endpoint_(endpoint), source_(source), sessions_(std::make_unique<Sessions>(source.file_system)) {}
 FeedService::~FeedService() {
   sessions_->clear();
   sessions_->save_consumers();
@@ -43,7 +40,7 @@ bool FeedService::handle_event(const Event& event) {
   auto session = sessions_->find(event.handle);
   if (session == sessions_->end()) {
     if (!is_readable || !consume_preface(endpoint_, event.handle)) return false;
-    session = sessions_->try_emplace(event.handle, source_, *sessions_, list_members_).first;
+    session = sessions_->try_emplace(event.handle, source_, *sessions_).first;
   }
   if (is_readable) session->second.get_channel().receive_bytes(endpoint_, event.handle);
   if (std::holds_alternative<Closed>(event.details)) sessions_->erase(session);
@@ -67,20 +64,13 @@ void FeedService::serve_consumers(TimePoint now) {
   sessions_->save_consumers();
 }
 
-void FeedService::announce_last_record() {
-  for (auto& [handle, session] : *sessions_) {
-    session.announce_last_record();
-    session.get_channel().send_bytes(endpoint_, handle);
-  }
-}
-
 std::vector<FeedConsumerStatus> FeedService::list_consumers() const {
-  return sessions_->list_consumers(source_.get_time());
+  return sessions_->list_consumers(source_.file_system.get_time());
 }
 
 Duration FeedService::get_retained_duration() const {
-  const SystemTime time = source_.get_removed_commit_time();
-  return time == SystemTime{} ? Duration{} : feed::get_reported_age(time, source_.get_time());
+  const SystemTime time = source_.chunks.get_expired_time();
+  return time == SystemTime{} ? Duration{} : feed::get_reported_age(time, source_.file_system.get_time());
 }
 
 TimePoint FeedService::get_next_deadline() const {

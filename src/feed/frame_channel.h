@@ -5,8 +5,8 @@
 
 namespace hst::feed {
 
-// Buffers both directions of a stream of messages, each after its size in four bytes. A message's optional
-// `extension` follows its fields, where an older receiver ignores it. An extension can have one too.
+// Buffers both directions of a stream of messages, each after its size in four bytes. A receiver ignores
+// what follows the fields that it knows.
 class FrameChannel {
  public:
   void append_input(ByteView bytes);
@@ -15,20 +15,24 @@ class FrameChannel {
   std::optional<Messages> read_message() {
     std::optional<ByteView> frame = read_frame();
     if (!frame) return std::nullopt;
-    return decode_frame<Messages>(*frame);
+    std::optional<Messages> message = core::decode_tagged_message<Messages>(*frame);
+    is_valid_ = message.has_value();
+    return message;
   }
   bool is_valid() const { return is_valid_; }
   std::size_t get_input_size() const { return input_.size() - input_offset_; }
 
-  void write_byte(std::uint8_t byte) { output_.push_back(byte); }
-  void write_message(const core::WireMessage auto& message) {
-    const std::size_t offset = output_.size();
-    output_.resize(offset + kHeaderSize);
-    core::append_tagged_message(output_, message);
-    write_extension(message);
-    core::Writer(MutableByteView(output_).subspan(offset))
-        .write_fixed<kHeaderSize>(output_.size() - offset - kHeaderSize);
+  static void append_frame(Bytes& output, const core::WireMessage auto& message) {
+    const std::size_t offset = output.size();
+    output.resize(offset + kHeaderSize);
+    core::append_tagged_message(output, message);
+    core::Writer(MutableByteView(output).subspan(offset))
+        .write_fixed<kHeaderSize>(output.size() - offset - kHeaderSize);
   }
+  void write_byte(std::uint8_t byte) { output_.push_back(byte); }
+  void write_message(const core::WireMessage auto& message) { append_frame(output_, message); }
+  // `frame` is a result of append_frame().
+  void write_frame(ByteView frame) { output_.insert(output_.end(), frame.begin(), frame.end()); }
   ByteView get_output() const { return ByteView(output_).subspan(output_offset_); }
   void consume_output(std::size_t size);
 
@@ -38,30 +42,6 @@ class FrameChannel {
  private:
   static constexpr std::size_t kHeaderSize = 4;
 
-  template <typename Messages>
-  std::optional<Messages> decode_frame(ByteView frame) {
-    auto message = core::decode_tagged_message<Messages>(frame);
-    core::Reader reader(frame);
-    if (message) std::visit([&](auto& body) { read_extension(reader, body); }, *message);
-    is_valid_ = message && reader.is_valid();
-    if (!is_valid_) message.reset();
-    return message;
-  }
-  template <typename Body>
-  static void read_extension(core::Reader& reader, Body& body) {
-    if constexpr (requires { body.extension; }) {
-      if (reader.get_remainder().empty()) return;
-      reader.read(body.extension.emplace(typename decltype(Body::extension)::value_type{}));
-      read_extension(reader, *body.extension);
-    }
-  }
-  void write_extension(const auto& body) {
-    if constexpr (requires { body.extension; }) {
-      if (!body.extension) return;
-      core::append_values(output_, *body.extension);
-      write_extension(*body.extension);
-    }
-  }
   std::optional<ByteView> read_frame();
 
   Bytes input_;

@@ -8,30 +8,28 @@ namespace {
 // Over a second of a gateway's orders at the design load.
 constexpr std::size_t kMaxBufferedSize = 1 << 20;
 
-std::size_t get_buffered_size(const SelectedEntry& entry) {
-  return core::get_max_encoded_size(entry) + core::get_max_encoded_size(entry.events);
-}
+std::size_t get_buffered_size(const SelectedEntry& entry) { return core::get_max_encoded_size(entry); }
 
 }  // namespace
 
-void LogFetcher::request_entries(ClusterView& cluster, TimePoint now) {
+void LogFetcher::request_entries(const LogTable& table, NodeChannels& nodes, TimePoint now) {
   if (is_full()) return;
-  const std::vector<std::string> names = cluster.get_log(log_).list_holders(index_);
+  const std::vector<std::string> names = table.get_log(log_).list_holders(index_);
   if (names.empty()) {
     // The writer is the first to know that the entry is committed.
-    const std::string* writer_name = cluster.find_writer(log_);
-    if (!has_request_ && writer_name) send_request(cluster, *writer_name);
+    const std::string* writer_name = table.find_writer(log_);
+    if (!has_request_ && writer_name) send_request(nodes, *writer_name);
     return;
   }
   if (!first_request_time_) first_request_time_ = now;
   // A node whose reply is still arriving is limited by the link, which a duplicate reply would load further.
-  if (has_request_ && now >= retry_time_.value_or(kNever) && cluster.is_receiving(node_name_, read_timeout_))
+  if (has_request_ && now >= retry_time_.value_or(kNever) && nodes.is_receiving(node_name_, read_timeout_))
     retry_time_.reset();
   if (!has_request_ || now >= retry_time_.value_or(kNever)) {
     if (has_request_) read_timeout_ = std::min(2 * read_timeout_, kMaxReadTimeout);
     const auto name = has_request_ ? std::ranges::upper_bound(names, node_name_)
                                    : std::ranges::lower_bound(names, node_name_);
-    send_request(cluster, name == names.end() ? names.front() : *name);
+    send_request(nodes, name == names.end() ? names.front() : *name);
   }
   if (!retry_time_) retry_time_ = now + read_timeout_;
 }
@@ -43,7 +41,7 @@ void LogFetcher::add_reply(const std::string& node_name, ReadReply reply, std::u
     buffered_size_ += get_buffered_size(entry);
     entries_.push_back({std::move(entry), next_round});
   }
-  entries_.back().is_lossy_seal = reply.extension && reply.extension->ends_with_lossy_seal;
+  entries_.back().follows_loss = reply.ends_with_loss;
 }
 
 void LogFetcher::skip_reply(const std::string& node_name, const ReadReply& reply, TimePoint now) {
@@ -74,8 +72,8 @@ void LogFetcher::pop_entry() {
 
 bool LogFetcher::is_full() const { return buffered_size_ >= kMaxBufferedSize; }
 
-void LogFetcher::send_request(ClusterView& cluster, const std::string& node_name) {
-  cluster.get_channel(node_name).write_message(ReadRequest{log_, index_});
+void LogFetcher::send_request(NodeChannels& nodes, const std::string& node_name) {
+  nodes.get_channel(node_name).write_message(ReadRequest{log_, index_});
   node_name_ = node_name;
   has_request_ = true;
   retry_time_.reset();

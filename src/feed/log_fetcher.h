@@ -2,13 +2,13 @@
 
 #include <deque>
 
-#include "feed/cluster_view.h"
+#include "feed/log_table.h"
 
 namespace hst::feed {
 
 struct FetchedEntry : SelectedEntry {
   std::uint64_t next_round = 0;  // The first round that starts after the entry was committed.
-  bool is_lossy_seal = false;
+  bool follows_loss = false;     // See ReadReply::ends_with_loss.
 };
 
 // Keeps the next entries of one log buffered, from whichever node has them.
@@ -16,7 +16,7 @@ class LogFetcher {
  public:
   LogFetcher(Incarnation log, std::uint64_t index) : log_(log), index_(index) {}
 
-  void request_entries(ClusterView& cluster, TimePoint now);
+  void request_entries(const LogTable& table, NodeChannels& nodes, TimePoint now);
   // Whether `reply` continues the buffer. Otherwise it is late, or its node failed to read.
   bool is_expected(const ReadReply& reply) const {
     return reply.begin_index == index_ && !reply.entries.empty();
@@ -42,7 +42,7 @@ class LogFetcher {
   static constexpr Duration kMinReadTimeout = std::chrono::milliseconds{100};
   static constexpr Duration kMaxReadTimeout = std::chrono::seconds{4};
 
-  void send_request(ClusterView& cluster, const std::string& node_name);
+  void send_request(NodeChannels& nodes, const std::string& node_name);
 
   Incarnation log_;
   std::uint64_t index_;

@@ -13,10 +13,10 @@ constexpr std::size_t kMaxRecentCount = 1'000'000;
 }  // namespace
 
 std::optional<AccountPosition> find_account_position(const SelectedRecord& record) {
-  if (record.account_epoch == Epoch{}) return std::nullopt;
-  const std::string_view account = parse_log_payload(record.payload).value_or(LogPayload{}).account;
-  return AccountPosition{ConnectionId{storage::compute_checksum(to_bytes(account))},
-                         StreamOffset{record.account_epoch.get_value()}};
+  const LogPayload payload = parse_log_payload(record.payload).value_or(LogPayload{});
+  if (payload.account_epoch == Epoch{}) return std::nullopt;
+  return AccountPosition{ConnectionId{storage::compute_checksum(to_bytes(payload.account))},
+                         StreamOffset{payload.account_epoch.get_value()}};
 }
 
 // Nothing follows a session's end, so it needs no span.
@@ -24,7 +24,7 @@ void StreamTracker::add_scanned_entry(Incarnation log, const SelectedEntry& entr
   for (const SelectedRecord& record : entry.records) {
     add_span(record.connection, {log, record.epoch, get_order_key(record), entry.index});
     if (const auto account = find_account_position(record))
-      add_span(account->id, {log, record.account_epoch, {account->offset, false}, entry.index});
+      add_span(account->id, {log, Epoch{account->offset.get_value()}, {account->offset, false}, entry.index});
   }
   for (const SelectedEvent& event : entry.events) {
     if (!event.is_end) add_span(event.connection, {log, Epoch{}, {event.offset, false}, entry.index});

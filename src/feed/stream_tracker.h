@@ -16,7 +16,7 @@ struct AccountPosition {
 // Empty if `record` has no account epoch.
 std::optional<AccountPosition> find_account_position(const SelectedRecord& record);
 
-// Orders records and events by their offsets, where no activation does: in logs without replication, and
+// Orders records and events by their offsets, where no activation does: in logs without links, and
 // behind a skipped range. It needs memory for each ownership, but none for each record.
 class StreamTracker {
  public:

@@ -118,6 +118,18 @@ const HeldLog* LogRegistry::find_log(Incarnation log) const {
   return entry == logs_.end() ? nullptr : &entry->second;
 }
 
+storage::OpenCopies LogRegistry::list_open_copies() const {
+  storage::OpenCopies copies;
+  for (const auto& [id, log] : logs_) {
+    const Generation& generation = log.get_generation();
+    const auto member = std::ranges::find(generation.members, context_.incarnation, &Member::original);
+    copies[id] = {generation.number, count_voters(generation.members),
+                  member != generation.members.end() && member->is_voter, log.get_replica().get_end_index(),
+                  log.get_table().is_sealed()};
+  }
+  return copies;
+}
+
 std::uint64_t LogRegistry::get_newest_generation(Incarnation log) const {
   if (const HeldLog* held_log = find_log(log))
     return held_log->get_table().is_sealed() ? UINT64_MAX : held_log->get_generation().number;

@@ -6,6 +6,7 @@
 
 #include "log_group/held_log.h"
 #include "log_group/missing_logs.h"
+#include "storage/log_source.h"
 
 namespace hst::replication {
 
@@ -19,6 +20,7 @@ class LogRegistry {
 
   HeldLog* find_log(Incarnation log);
   const HeldLog* find_log(Incarnation log) const;
+  storage::OpenCopies list_open_copies() const;
   std::map<Incarnation, HeldLog>& get_logs() { return logs_; }
   const std::map<Incarnation, HeldLog>& get_logs() const { return logs_; }
 

@@ -13,11 +13,9 @@ constexpr Duration kScanLifetime = 5s;
 constexpr Duration kReadInterval = 2ms;
 
 // The first index from `index` on that this node holds, or `index` if there is none.
-std::uint64_t find_held_index(const LogSource& source, Incarnation log, std::uint64_t index) {
-  for (const storage::LogDescription& description : source.list_logs()) {
-    if (description.log != log) continue;
-    const auto range = std::ranges::upper_bound(description.ranges, index, {}, &storage::IndexRange::end);
-    if (range != description.ranges.end()) return std::max(index, range->begin);
+std::uint64_t find_held_index(const storage::IndexSet& indexes, std::uint64_t index) {
+  for (const auto& range : indexes) {
+    if (range.end > index) return std::max(index, range.begin);
   }
   return index;
 }
@@ -49,7 +47,7 @@ DeliveryAnswer HistoryScanner::find_answer(const OwnershipId& ownership,
 }
 
 void HistoryScanner::advance_scans() {
-  if (read_ && storage::is_read_finished(read_->entries)) {
+  if (read_ && storage::is_ready(read_->entries)) {
     Read read = *std::exchange(read_, std::nullopt);
     apply_read(read, read.entries.get());
     next_read_time_ = schedule_.get_time() + kReadInterval;
@@ -76,25 +74,25 @@ void HistoryScanner::start_read() {
   schedule_.request_update_at(next_read_time_);
   if (!next_scan) return;
 
-  storage::IndexRange skipped_range{next_scan->next_index, next_scan->next_index};
-  std::optional<storage::EntryRead> entries = source_.start_read(log, skipped_range.end);
-  if (!entries) {
-    skipped_range.end = find_held_index(source_, log, skipped_range.begin);
-    entries = source_.start_read(log, skipped_range.end);
-  }
+  const storage::IndexRange skipped_range{next_scan->next_index,
+                                          find_held_index(chunks_.get_indexes(log), next_scan->next_index)};
+  auto entries = chunks_.start_read(log, skipped_range.end, [](storage::ChunkEntries read) { return read; });
   if (!entries) return apply_read({log, skipped_range, {}}, {});
   read_ = {log, skipped_range, std::move(*entries)};
 }
 
-void HistoryScanner::apply_read(const Read& read, const std::vector<storage::Entry>& entries) {
+void HistoryScanner::apply_read(const Read& read, const storage::ChunkEntries& entries) {
   const TimePoint now = schedule_.get_time();
-  const storage::IndexRange range{read.skipped_range.end, read.skipped_range.end + entries.size()};
+  const storage::IndexRange range{read.skipped_range.end,
+                                  std::max(read.skipped_range.end, entries.range.end)};
+  ByteView data = entries.data;
+  const std::optional<storage::EntryView> first_entry = storage::decode_chunk_entry(data);
   ServedScans served_scans;
   for (auto& [key, scan] : scans_[read.log]) {
     if (scan.answer.state != DeliveryState::kPending) continue;
     const bool is_skipped = read.skipped_range.contains(scan.next_index);
     // Entries up to the first position are not needed.
-    const bool can_skip = is_skipped && !entries.empty() && entries.front().position <= scan.positions.first;
+    const bool can_skip = is_skipped && first_entry && first_entry->position <= scan.positions.first;
     if (range.contains(scan.next_index) || can_skip) {
       scan.next_index = range.end;
       scan.progress_time = scan.read_time = now;
@@ -105,10 +103,13 @@ void HistoryScanner::apply_read(const Read& read, const std::vector<storage::Ent
     }
   }
   // A scan may see entries again that precede its next_index, which leaves the same end_offset.
-  for (const storage::Entry& entry : entries) apply_entry(entry, served_scans);
+  entries.visit_entries([&](std::uint64_t, const storage::EntryView& entry) {
+    apply_entry(entry, served_scans);
+    return !served_scans.empty();
+  });
 }
 
-void HistoryScanner::apply_entry(const storage::Entry& entry, ServedScans& scans) {
+void HistoryScanner::apply_entry(const storage::EntryView& entry, ServedScans& scans) {
   const auto finish_scan = [&](const OwnershipKey& key) {
     if (const auto node = scans.extract(key))
       node.mapped()->answer = make_final_answer(node.mapped()->end_offset);
@@ -125,20 +126,18 @@ void HistoryScanner::apply_entry(const storage::Entry& entry, ServedScans& scans
           is_complete ? make_final_answer(scan->end_offset) : DeliveryAnswer{DeliveryState::kUnknown, {}};
     }
   }
-  for (ByteView data = entry.data; entry.kind == kRecordsEntryKind && !scans.empty();) {
-    const std::optional<storage::Record> record = storage::decode_record(data);
-    if (!record) break;
-    const auto scan = scans.find(to_key(*record));
-    if (scan == scans.end()) continue;
-    if (const auto* delivery = std::get_if<DeliveryRecord>(&*record)) {
+  storage::visit_entry_records(entry, [&](std::uint64_t, const storage::Record& record) {
+    const auto scan = scans.find(to_key(record));
+    if (scan == scans.end()) return;
+    if (const auto* delivery = std::get_if<DeliveryRecord>(&record)) {
       scan->second->end_offset = delivery->end_offset;
-      continue;
+      return;
     }
-    const OwnershipRecord::Details& details = std::get<OwnershipRecord>(*record).details;
+    const OwnershipRecord::Details& details = std::get<OwnershipRecord>(record).details;
     if (const auto* activation = std::get_if<ActivationRecord>(&details))
       scan->second->end_offset = activation->begin_offset;
-    if (std::holds_alternative<EndRecord>(details)) finish_scan(to_key(*record));
-  }
+    if (std::holds_alternative<EndRecord>(details)) finish_scan(to_key(record));
+  });
 }
 
 }  // namespace hst::replication

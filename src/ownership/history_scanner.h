@@ -1,11 +1,11 @@
-// Answers for an ownership whose row has expired, from the log's entries on this node's disk.
+// Answers for an ownership whose row has expired, from this node's chunks.
 #pragma once
 
 #include <map>
 
 #include "consensus/schedule.h"
 #include "ownership/ownership_table.h"
-#include "storage/log_source.h"
+#include "storage/chunks/chunk_store.h"
 
 namespace hst::replication {
 
@@ -14,8 +14,8 @@ namespace hst::replication {
 class HistoryScanner {
  public:
   // The first answer counts, so a node that lacks entries leaves the other members 10 s for theirs.
-  HistoryScanner(LogSource& source, Schedule& schedule, bool has_other_members = true)
-      : source_(source), schedule_(schedule), missing_entry_timeout_(has_other_members ? 10s : 0s) {}
+  HistoryScanner(storage::ChunkStore& chunks, Schedule& schedule, bool has_other_members = true)
+      : chunks_(chunks), schedule_(schedule), missing_entry_timeout_(has_other_members ? 10s : 0s) {}
 
   // Requires that the ownership is fenced. kPending until the scan has finished; the caller repeats the call.
   // kNothing means that the ownership has no record after positions.first. The first call's `positions`
@@ -37,17 +37,17 @@ class HistoryScanner {
   struct Read {
     Incarnation log;
     storage::IndexRange skipped_range;  // This node lacks these entries. The read starts at its end.
-    storage::EntryRead entries;
+    std::future<storage::ChunkEntries> entries;
   };
   using Scans = std::map<OwnershipKey, Scan>;
   using ServedScans = std::map<OwnershipKey, Scan*>;
 
   void start_read();
-  void apply_read(const Read& read, const std::vector<storage::Entry>& entries);
+  void apply_read(const Read& read, const storage::ChunkEntries& entries);
   // Removes from `scans` those that `entry` finishes.
-  static void apply_entry(const storage::Entry& entry, ServedScans& scans);
+  static void apply_entry(const storage::EntryView& entry, ServedScans& scans);
 
-  LogSource& source_;
+  storage::ChunkStore& chunks_;
   Schedule& schedule_;
   const Duration missing_entry_timeout_;
   std::map<Incarnation, Scans> scans_;  // By log.

@@ -143,7 +143,9 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   ConsensusContext consensus;
   GroupContext context{config, group_storage, sync_queue, consensus, selector};
   LogRegistry registry{context};
-  HistoryScanner history{group_storage.get_source(), schedule,
+  LogSource source{consensus.file_system, context.incarnation, group_storage.get_chunks(),
+                   [this] { return registry.list_open_copies(); }};
+  HistoryScanner history{group_storage.get_chunks(), schedule,
                          /*has_other_members=*/config.replica_count > 1};
   SlowMemberDetector slow_members{config.member_timeout};
   MemberSelector selector{context, slow_members};
@@ -155,9 +157,13 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   SessionCloser sessions{context, registry, owner};
   MemberLagMonitor lag_monitor{config.member_timeout};
   ChunkAdapter chunk_adapter{context, registry};
-  storage::ChunkKeeper chunk_keeper{{config.node_name, context.incarnation, config.replica_count, config.repair_delay,
-                                     config.storage.retention_age, config.storage.retention_size},
-                                    consensus.file_system, group_storage.get_chunks(), *config.span_records, chunk_adapter};
+  storage::ChunkKeeper chunk_keeper{
+      {config.node_name, context.incarnation, config.replica_count, config.repair_delay,
+       config.storage.retention_age, config.storage.retention_size},
+      consensus.file_system,
+      group_storage.get_chunks(),
+      *config.span_records,
+      chunk_adapter};
   bool is_attached = false;
   LogGroup initial_group;
   LogNodeState node_state = LogNodeState::kServing;
@@ -240,19 +246,6 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
     chunk_keeper.handle_reconnection(peer.get_name());
   }
 
-  storage::MemberStatus get_member_status(Incarnation id) const override {
-    const HeldLog* log = registry.find_log(id);
-    if (!log) return {};
-    const Generation& generation = log->get_generation();
-    const auto member = std::ranges::find(generation.members, context.incarnation, &Member::original);
-    return {generation.number, count_voters(generation.members),
-            member != generation.members.end() && member->is_voter};
-  }
-
-  std::vector<std::string> list_draining_peers() const override {
-    return {};
-  }
-
   storage::IndexRange get_committed_range(Incarnation id) const override {
     const HeldLog* log = registry.find_log(id);
     if (!log || !log->get_replica().is_established()) return {};
@@ -318,10 +311,13 @@ bool ReplicatedLog::is_removal_unsafe() const {
 }
 
 std::uint64_t ReplicatedLog::count_missing_copies() const {
-  return implementation_->chunk_keeper.count_unreplaced_entries() + implementation_->accounts.count_dependent_rows();
+  return implementation_->chunk_keeper.count_unreplaced_entries() +
+         implementation_->accounts.count_dependent_rows();
 }
 
-std::uint64_t ReplicatedLog::get_sent_chunk_size() const { return implementation_->chunk_keeper.get_sent_size(); }
+std::uint64_t ReplicatedLog::get_sent_chunk_size() const {
+  return implementation_->chunk_keeper.get_sent_size();
+}
 
 void ReplicatedLog::start_close() {
   if (implementation_->close_time) return;
@@ -446,7 +442,7 @@ std::vector<Duration> ReplicatedLog::take_sync_durations() {
 
 AccountStore& ReplicatedLog::get_account_store() { return implementation_->accounts; }
 
-LogSource& ReplicatedLog::get_source() { return implementation_->group_storage.get_source(); }
+LogSource& ReplicatedLog::get_source() { return implementation_->source; }
 
 const std::vector<std::string>& ReplicatedLog::get_recovery_warnings() const {
   return implementation_->group_storage.get_recovery_warnings();
@@ -511,7 +507,9 @@ TimePoint ReplicatedLog::get_next_deadline() const {
   const bool has_output = !self.context.notices.empty() || self.peers.can_flush_links() ||
                           self.owner.has_own_records() || self.context.records.has_changed_logs();
   const TimePoint now = self.schedule.get_driver_time();
-  return has_output ? now : std::clamp(self.chunk_keeper.get_next_deadline(), now, self.schedule.get_driver_deadline());
+  return has_output
+             ? now
+             : std::clamp(self.chunk_keeper.get_next_deadline(), now, self.schedule.get_driver_deadline());
 }
 
 void ReplicatedLog::handle_message(PeerLinkId link, const std::string& peer_name, ByteView message) {

@@ -64,7 +64,7 @@ class SessionCloser {
   LogRegistry& registry_;
   LogOwner& owner_;
   HistoryScanner history_{
-      context_.storage.get_source(),
+      context_.storage.get_chunks(),
       context_.schedule};  // The clients have another, because they choose their positions.
   std::map<OwnershipId, Task> tasks_;
   // The clients' closes whose ends are not committed. A fence voids such an end, but not its cause.

@@ -168,14 +168,7 @@ void ControlService::report_drain_result() {
   }
 }
 
-std::vector<std::string> ControlService::list_member_names() const {
-  std::vector<std::string> names;
-  for (const ClusterNode& node : context_.directory.get_state().members) names.push_back(node.name);
-  return names;
-}
-
 void ControlService::close_connections(const Reason& reason) {
-  if (feed_ && context_.sessions.is_empty()) feed_->announce_last_record();
   for (const auto& [handle, channel] : channels_) context_.endpoint.close(handle, reason);
 }
 

@@ -24,8 +24,7 @@ class ControlService {
         drainer_(drainer),
         operations_(operations),
         disconnector_(disconnector) {
-    if (config.log_source != nullptr)
-      feed_.emplace(context.endpoint, *config.log_source, [this] { return list_member_names(); });
+    if (config.log_source != nullptr) feed_.emplace(context.endpoint, *config.log_source);
   }
 
   static Reason get_revocation_reason() {
@@ -66,7 +65,6 @@ class ControlService {
   void handle_line(ConnectionHandle handle, std::string_view line);
   void send_reply(const Requester& requester, ControlReply::Body body);
   void report_progress();
-  std::vector<std::string> list_member_names() const;
   ControlReply::Body start_drain(const Requester& requester, const DrainRequest& request);
   bool is_drain_complete() const;
   void report_drain_progress();

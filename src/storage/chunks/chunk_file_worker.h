@@ -19,6 +19,7 @@ struct ChunkEvent {
   };
   Kind kind = Kind::kAdded;
   ChunkInfo chunk;
+  IndexRange unreadable_range;  // For kDamaged, if a read of those entries has failed.
 };
 
 // Makes all changes to the chunks of a directory, in the order of the requests, and scrubs between them.

@@ -36,6 +36,9 @@ ChunkStore::ChunkStore(LogFileSystem& file_system, ChunkLimits limits,
       file_worker_(file_system, files_, [this](const ChunkEvent& event) { post_event(event); }),
       read_worker_(file_system.create_background_worker([this] { return run_reads(); })) {
   for (const auto& [log, index] : files_.floors) expire_chunks(log);
+  for (const ChunkCatalog* catalog : {&files_.intact, &files_.damaged}) {
+    for (const Incarnation log : catalog->list_logs()) mark_changed(log);
+  }
 }
 
 void ChunkStore::post_event(const ChunkEvent& event) {
@@ -45,13 +48,14 @@ void ChunkStore::post_event(const ChunkEvent& event) {
 
 void ChunkStore::poll_results() {
   for (const ChunkEvent& event : events_.take_values()) {
+    mark_changed(event.chunk.log);
     if (event.kind == ChunkEvent::Kind::kAdded) handle_added_chunk(event.chunk);
     if (event.kind == ChunkEvent::Kind::kRemoved) {
       // A second write of the chunk may have preceded the removal.
       files_.intact.remove_chunk(event.chunk);
       files_.damaged.remove_chunk(event.chunk);
     }
-    if (event.kind == ChunkEvent::Kind::kDamaged && !handle_damaged_chunk(event.chunk)) continue;
+    if (event.kind == ChunkEvent::Kind::kDamaged && !handle_damaged_chunk(event)) continue;
     if (listener_) listener_(event);
   }
 }
@@ -69,7 +73,9 @@ void ChunkStore::handle_added_chunk(const ChunkInfo& chunk) {
   if (log.unwritten_chunks.empty() && !log.open_chunk) open_logs_.erase(entry);
 }
 
-bool ChunkStore::handle_damaged_chunk(const ChunkInfo& chunk) {
+bool ChunkStore::handle_damaged_chunk(const ChunkEvent& event) {
+  const ChunkInfo& chunk = event.chunk;
+  unreadable_indexes_[chunk.log].insert({event.unreadable_range.begin, event.unreadable_range.end});
   if (!files_.intact.remove_chunk(chunk)) return false;
   files_.damaged.add_chunk(chunk);
   file_worker_.submit_request({Action::kMarkDamaged, chunk});
@@ -97,6 +103,7 @@ void ChunkStore::append_entry(GenerationId generation, const std::string& owner_
   }
   if (index < get_floor(generation.log) || files_.intact.find_chunk(generation.log, index)) return;
   OpenLog& log = open_logs_[generation.log];
+  mark_changed(generation.log);
   log.open_chunk = std::make_shared<ChunkWriter>(generation, owner_name, index);
   append_to_open_chunk(log, entry);
 }
@@ -118,6 +125,7 @@ void ChunkStore::submit_open_chunk(OpenLog& log) {
   log.open_chunk->finish_chunk();
   const auto& writer = log.unwritten_chunks.emplace_back(std::move(log.open_chunk));
   log.first_record_time.reset();
+  mark_changed(writer->get_info().log);
   if (unwritten_size_ > kMaxUnwrittenChunkSize) {
     failure_ = fmt::format("delivery log: more than {} bytes of chunks are waiting to be written to {}",
                            kMaxUnwrittenChunkSize, file_system_.get_path());
@@ -203,6 +211,7 @@ void ChunkStore::expire_chunks(Incarnation log) {
     for (const ChunkInfo& chunk : catalog->list_chunks(log, {0, floor})) {
       if (chunk.range.end > floor) continue;
       catalog->remove_chunk(chunk);
+      expired_time_ = std::max(expired_time_, chunk.max_time);
       file_worker_.submit_request({Action::kExpire, chunk});
     }
   }
@@ -218,26 +227,50 @@ std::vector<const ChunkWriter*> ChunkStore::list_memory_chunks(Incarnation log) 
 }
 
 IndexSet ChunkStore::get_indexes(Incarnation log) const {
-  IndexSet indexes = files_.intact.get_indexes(log);
+  IndexSet indexes = files_.damaged.get_indexes(log);
+  if (const auto unreadable = unreadable_indexes_.find(log); unreadable != unreadable_indexes_.end()) {
+    for (const auto& range : unreadable->second) indexes.erase(range);
+  }
+  for (const auto& range : files_.intact.get_indexes(log)) indexes.insert(range);
   for (const ChunkWriter* chunk : list_memory_chunks(log))
     indexes.insert({chunk->get_info().range.begin, chunk->get_info().range.end});
   return indexes;
 }
 
-bool ChunkStore::request_entries(Incarnation log, std::uint64_t index,
+std::uint64_t ChunkStore::get_first_generation(Incarnation log) const {
+  for (const ChunkCatalog* catalog : {&files_.intact, &files_.damaged}) {
+    const std::optional<ChunkInfo> chunk = catalog->find_next_chunk({.log = log});
+    if (chunk && chunk->log == log) return chunk->generation;
+  }
+  const std::vector<const ChunkWriter*> chunks = list_memory_chunks(log);
+  return chunks.empty() ? 0 : chunks.front()->get_info().generation;
+}
+
+void ChunkStore::mark_changed(Incarnation log) {
+  const std::uint64_t version = changed_logs_.empty() ? 1 : changed_logs_.rbegin()->first + 1;
+  changed_logs_.erase(std::exchange(change_versions_[log], version));
+  changed_logs_.emplace(version, log);
+}
+
+std::vector<Incarnation> ChunkStore::list_changed_logs(std::uint64_t& version) const {
+  std::vector<Incarnation> logs;
+  for (auto entry = changed_logs_.upper_bound(version); entry != changed_logs_.end(); ++entry) {
+    version = entry->first;
+    logs.push_back(entry->second);
+  }
+  return logs;
+}
+
+void ChunkStore::request_entries(Incarnation log, std::uint64_t index,
                                  std::function<void(ChunkEntries)> callback) {
   for (const ChunkWriter* chunk : list_memory_chunks(log)) {
-    if (!chunk->get_info().range.contains(index)) continue;
-    callback(chunk->read_entries(index));
-    return true;
+    if (chunk->get_info().range.contains(index)) return callback(chunk->read_entries(index));
   }
   std::optional<ChunkInfo> chunk = files_.intact.find_chunk(log, index);
   if (!chunk) chunk = files_.damaged.find_chunk(log, index);
-  if (!chunk) return false;
-  submit_read([this, chunk = *chunk, index, callback = std::move(callback)] {
+  submit_read([this, chunk = chunk.value(), index, callback = std::move(callback)] {
     callback(read_file_entries(chunk, index));
   });
-  return true;
 }
 
 ChunkEntries ChunkStore::read_file_entries(const ChunkInfo& chunk, std::uint64_t index) {
@@ -247,7 +280,10 @@ ChunkEntries ChunkStore::read_file_entries(const ChunkInfo& chunk, std::uint64_t
     std::optional<ChunkReader> reader = ChunkReader::open_file(file_system_, format_chunk_name(chunk));
     if (!reader) reader = ChunkReader::open_file(file_system_, format_damaged_chunk_name(chunk));
     if (reader) entries = reader->read_entries(index);
-    if (entries.is_empty()) post_event({ChunkEvent::Kind::kDamaged, chunk});
+    if (entries.is_empty()) {
+      post_event({ChunkEvent::Kind::kDamaged, chunk,
+                  reader ? IndexRange{index, reader->find_block_end(index)} : chunk.range});
+    }
   } catch (const Error&) {
     // The failure may be temporary, like a lack of descriptors, so the chunk stays in the catalog.
   }

@@ -71,18 +71,25 @@ class ChunkStore {
 
   // --- Reading ---
 
-  // The entries that are in memory or in intact chunks.
+  // The entries in memory and in chunks, except those of damaged blocks that a read has found.
   IndexSet get_indexes(Incarnation log) const;
+  // Of the log's first entry here, or zero.
+  std::uint64_t get_first_generation(Incarnation log) const;
+  // The logs whose get_indexes() has changed, other than by an append to an open chunk, since the call that
+  // left `version`. With zero, the result has all logs. Its cost follows its size.
+  std::vector<Incarnation> list_changed_logs(std::uint64_t& version) const;
+  // The newest max_time of the chunks that this process has expired, or zero.
+  SystemTime get_expired_time() const { return expired_time_; }
   // Reads about kChunkReadSize of the entries from `index` on, and returns convert(entries). Entries from a
   // file are converted on the worker, and are empty if the first is unreadable. Empty if `index` is not held.
   template <typename Convert>
   auto start_read(Incarnation log, std::uint64_t index, Convert convert)
       -> std::optional<std::future<std::invoke_result_t<Convert, ChunkEntries>>> {
+    if (!get_indexes(log).contains(index)) return std::nullopt;
     using Task = std::packaged_task<std::invoke_result_t<Convert, ChunkEntries>(ChunkEntries)>;
     const auto task = std::make_shared<Task>(std::move(convert));
     auto result = task->get_future();
-    if (!request_entries(log, index, [task](ChunkEntries entries) { (*task)(std::move(entries)); }))
-      return std::nullopt;
+    request_entries(log, index, [task](ChunkEntries entries) { (*task)(std::move(entries)); });
     return result;
   }
 
@@ -100,10 +107,11 @@ class ChunkStore {
   void submit_open_chunk(OpenLog& log);
   void handle_added_chunk(const ChunkInfo& chunk);
   // Returns whether the chunk was intact until now.
-  bool handle_damaged_chunk(const ChunkInfo& chunk);
+  bool handle_damaged_chunk(const ChunkEvent& event);
   void expire_chunks(Incarnation log);
   void post_event(const ChunkEvent& event);
-  bool request_entries(Incarnation log, std::uint64_t index, std::function<void(ChunkEntries)> callback);
+  void mark_changed(Incarnation log);
+  void request_entries(Incarnation log, std::uint64_t index, std::function<void(ChunkEntries)> callback);
   void submit_read(std::function<void()> read);
   std::vector<const ChunkWriter*> list_memory_chunks(Incarnation log) const;
   // These run on the read worker.
@@ -117,6 +125,11 @@ class ChunkStore {
   std::function<void(const ChunkEvent&)> listener_;
   ChunkFiles files_;
   std::map<Incarnation, OpenLog> open_logs_;
+  std::map<Incarnation, IndexSet> unreadable_indexes_;  // In files_.damaged.
+  // The last change of each log, in both directions.
+  std::map<std::uint64_t, Incarnation> changed_logs_;
+  std::map<Incarnation, std::uint64_t> change_versions_;
+  SystemTime expired_time_;
   std::uint64_t unwritten_size_ = 0;
   std::optional<std::string> failure_;
   Mailbox<ChunkEvent> events_;

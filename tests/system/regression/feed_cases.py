@@ -1,6 +1,9 @@
 """The completeness of the feed, and its cursor file."""
 
-from .cluster import Cluster
+import signal
+import time
+
+from .cluster import Cluster, drop_packets
 from .process import wait_until
 from .registry import register_case
 
@@ -30,3 +33,29 @@ def test_first_run_creates_the_target_of_a_linked_cursor_file(cluster: Cluster) 
     (cluster.directory / "link").symlink_to("cursor")
     assert cluster.check_hst("log", "--raw", "--cursor-file", "link") == b"order"
     assert cluster.check_hst("log", "--raw", "--cursor-file", "cursor") == b""
+
+
+@register_case
+def test_cursor_passes_a_log_that_never_had_an_entry(cluster: Cluster) -> None:
+    """The links of gateway-2 open, but its new log reaches no member. It then returns with an empty disk."""
+    cluster.start_cluster()
+    options = ("--raw", "--cursor-file", "cursor")
+    cluster.check_hst("connect", "--account", "alice", data=b"first")
+    assert cluster.check_hst("log", *options) == b"first"
+    source = f"ip saddr {cluster.get_host('gateway-2')}"
+    peers = [f"{source} ip daddr {cluster.get_host(name)}" for name in cluster.names if name != "gateway-2"]
+    consumer = cluster.start_hst("log", "--follow", *options)
+    for packet_count in (3, 5, 7):
+        cluster.stop_nodes(["gateway-2"])
+        drop_packets(*(f"{match} numgen inc mod 1000000 >= {packet_count}" for match in peers))
+        cluster.start_node("gateway-2")
+        time.sleep(2)
+        cluster.stop_nodes(["gateway-2"])
+        cluster.erase_disk("gateway-2")
+        drop_packets()
+        cluster.start_nodes(["gateway-2"])
+        cluster.wait_for_replication()
+    consumer.send_signal(signal.SIGTERM)
+    consumer.wait_for_exit()
+    cluster.check_hst("connect", "--account", "alice", data=b"second")
+    assert cluster.check_hst("log", *options) == b"second"

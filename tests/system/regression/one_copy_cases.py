@@ -72,7 +72,7 @@ def test_skipped_log_stays_in_order_while_its_successor_is_down(cluster: Cluster
     assert not output, f"{output!r} follows b'2'"
 
 
-@register_expected_failure
+@register_case
 def test_current_cursor_continues_after_node_removal(cluster: Cluster) -> None:
     client = start_cluster_with_session(cluster)
     cluster.move_account("alice", "gateway-1")

@@ -163,6 +163,8 @@ TEST(ChunkStoreTest, DamagedChunkServesItsOtherBlocksUntilItIsReplaced) {
 
   EXPECT_TRUE(holder.read_entries(2).is_empty());
   EXPECT_EQ(holder.events, (std::vector{Kind::kAdded, Kind::kDamaged}));
+  EXPECT_FALSE(holder.store->get_indexes(kLog).contains(2));
+  EXPECT_TRUE(holder.store->get_indexes(kLog).contains_range({3, 10}));
   holder.restart_store();
   EXPECT_TRUE(holder.list_ranges().empty());
   EXPECT_EQ(holder.read_entries(0).range, (IndexRange{0, 2}));

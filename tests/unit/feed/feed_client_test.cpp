@@ -27,7 +27,7 @@ TEST(FeedClientTest, SlowConsumerCompletesItsHandshakeWithARestartedNode) {
   Endpoint consumer(make_config({PeerRole::kClient, "consumer"}), now);
   Endpoint node(make_config({PeerRole::kServer, "gateway"}), now);
   FeedClient client(consumer, {}, /*replica_count=*/1, [](const FeedRecord&) {});
-  client.set_nodes(std::vector<FeedNode>{{"gateway", node_address}}, now);
+  client.set_nodes({{"gateway", node_address}}, now);
 
   bool has_request = false;
   for (int iteration = 0; iteration < 60 && !has_request; ++iteration) {

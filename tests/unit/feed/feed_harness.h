@@ -1,5 +1,7 @@
-// Nodes on memory disks and a consumer, connected without a transport.
+// Nodes with chunks on memory disks, the controller's records and a consumer, connected without a transport.
 #pragma once
+
+#include <gmock/gmock.h>
 
 #include <random>
 
@@ -7,13 +9,38 @@
 #include "feed/feed_reader.h"
 #include "feed/feed_session.h"
 #include "hst/log_payload.h"
-#include "tests/unit/storage/group_harness.h"
+#include "sim/disk/memory_disk.h"
 
 namespace hst {
 
+inline constexpr Incarnation kLog{7};  // No node writes it.
+
 struct FeedHarness {
-  struct Node : GroupHarness {
-    using GroupHarness::GroupHarness;
+  struct Node {
+    Node(std::string node_name, std::uint64_t seed)
+        : name(std::move(node_name)), disk(seed, [this] { return now; }) {}
+
+    // A converted log is never the one that a process writes.
+    void start_process(bool is_converted) {
+      session.reset();
+      chunks.emplace(disk, storage::ChunkLimits{}, [] {});
+      log = Incarnation{disk.generate_random()};
+      source.emplace(LogSource{disk, is_converted ? Incarnation{disk.generate_random()} : log, *chunks,
+                               [this] { return open_copies; }});
+    }
+    void advance_time(Duration duration) {
+      now += duration;
+      chunks->poll_results();
+    }
+
+    std::string name;
+    Incarnation log;  // It gets the node's orders.
+    TimePoint now;
+    sim::MemoryDisk disk;
+    std::optional<storage::ChunkStore> chunks;
+    storage::OpenCopies open_copies;
+    std::optional<LogSource> source;
+    std::deque<std::pair<Incarnation, std::uint64_t>> retained_entries;  // Of its own logs.
     bool is_paused = false;
     feed::ConsumerTable consumers;
     std::optional<feed::FeedSession> session;
@@ -24,36 +51,58 @@ struct FeedHarness {
     LogPosition position;  // After its last record.
   };
 
-  // Three nodes, which all hold every log or only their own.
+  // Three nodes. Without replication each holds only its own logs, which have no links, as after the
+  // conversion of a cluster with one copy.
   explicit FeedHarness(bool has_replication, std::uint64_t seed = 1)
       : is_replicated(has_replication), random(seed) {
     for (const std::string& name : names) {
       Node& node = nodes.try_emplace(name, name, random()).first->second;
       node.now += std::chrono::seconds(random() % 1000);  // Their clocks differ.
-      restart_node(name);
+      node.start_process(!is_replicated);
     }
+  }
+
+  Incarnation get_log(const std::string& name) const { return nodes.at(name).log; }
+
+  // Seals and finishes the node's log, if that has a record.
+  void seal_log(const std::string& name, bool may_lack_entries = false) {
+    const Incarnation log = get_log(name);
+    if (!records.contains(log) || records.at(log).end_index > 0) return;
+    commit_entry(name,
+                 {.position = end_positions[log],
+                  .kind = replication::kCommandEntryKind,
+                  .data = replication::encode_command(replication::SealCommand{may_lack_entries})},
+                 /*is_copied=*/copied_logs.contains(log));
+    for (auto& [member_name, member] : nodes) member.open_copies.erase(log);
+    LogRecord& record = change_record(name);
+    record.state = LogState::kFinished;
+    record.end_index = end_indexes[log];
+    record.end_position = end_positions[log];
+    record.may_lack_entries = may_lack_entries;
   }
 
   void restart_node(const std::string& name) {
-    Node& node = nodes.at(name);
+    seal_log(name);
     disconnect_node(name);
-    if (!is_replicated) {
-      node.restart_log();
-      return;
-    }
-    const Incarnation previous = node.group ? node.group->get_incarnation() : Incarnation{};
-    node.restart_storage();
-    if (previous == Incarnation{}) node.group->save_peer_history({.confirmed_names = names});
-    if (!end_indexes.contains(previous)) return;
-    for (auto& [member_name, member] : nodes) member.group->mark_sealed(previous, end_indexes[previous]);
+    nodes.at(name).start_process(!is_replicated);
   }
 
-  void limit_retention() {
-    for (auto& [name, node] : nodes) {
-      node.config.retention_size = 4 * node.config.segment_size;
-      restart_node(name);
-    }
+  // Registers the node's log if necessary.
+  LogRecord& change_record(const std::string& name) {
+    const Incarnation log = get_log(name);
+    changed_logs.insert(log);
+    return records.try_emplace(log, LogRecord{.log = log, .serial = records.size() + 1, .members = {{name}}})
+        .first->second;
   }
+
+  void raise_floor(Incarnation log, std::uint64_t index) {
+    floors[log] = index;
+    changed_logs.insert(log);
+    for (auto& [name, node] : nodes) node.chunks->set_floor(log, index);
+  }
+
+  // Each node keeps the last 20 entries of its own logs.
+  void limit_retention() { max_retained_count = 20; }
 
   void disconnect_node(const std::string& name) {
     nodes.at(name).session.reset();
@@ -63,15 +112,15 @@ struct FeedHarness {
   // The node takes over the account's connection, and commits one record for each byte in one batch.
   void commit_orders(const std::string& name, const std::string& account, std::string_view text,
                      bool is_copied = true) {
-    Node& node = nodes.at(name);
     Stream& stream = streams[account];
-    const Incarnation log = node.get_source().get_incarnation();
+    const Incarnation log = get_log(name);
     const ConnectionId connection{storage::compute_checksum(to_bytes(account))};
     storage::Entry entry{.position = ++end_positions[log]};
     if (stream.position.incarnation != log) {
       stream.epoch = Epoch{stream.epoch.get_value() + 1};
-      storage::encode_record({connection, stream.epoch, ActivationRecord{.predecessor = stream.position}},
-                             entry.data);
+      if (is_replicated)
+        storage::encode_record({connection, stream.epoch, ActivationRecord{.predecessor = stream.position}},
+                               entry.data);
     }
     const bool is_start = stream.position.incarnation == Incarnation{};
     stream.position = {log, entry.position};
@@ -80,11 +129,10 @@ struct FeedHarness {
       append_log_payload(payload, {account, to_bytes({&byte, 1})});
       const StreamOffset offset{stream.text.size()};
       const DeliveryRecord record{connection, stream.epoch, offset, offset + 1, payload};
-      is_replicated ? storage::encode_record(record, entry.data) : node.log->append_record(record);
+      storage::encode_record(record, entry.data);
       stream.text += byte;
     }
-    if (!is_replicated) return node.log->flush_records();
-    if (is_start)
+    if (is_start && is_replicated)
       storage::encode_record({connection, stream.epoch, SessionRecord{SessionRecord::Kind::kStart, account}},
                              entry.data);
     commit_entry(name, std::move(entry), is_copied);
@@ -93,7 +141,7 @@ struct FeedHarness {
   // The node takes over the account's state, and commits `text` as the only record of a new connection.
   void commit_account_session(const std::string& name, const std::string& account, std::string_view text) {
     Stream& stream = streams[account];
-    const Incarnation log = nodes.at(name).get_source().get_incarnation();
+    const Incarnation log = get_log(name);
     storage::Entry entry{.position = ++end_positions[log]};
     if (stream.position.incarnation != log) {
       stream.epoch = Epoch{stream.epoch.get_value() + 200};
@@ -110,26 +158,31 @@ struct FeedHarness {
     commit_entry(name, std::move(entry), /*is_copied=*/false);
   }
 
-  // A snapshot repeats the position of the previous entry.
+  // The first entry of a generation repeats the position of the previous entry.
   void commit_snapshot(const std::string& name, bool is_copied) {
-    const Incarnation log = nodes.at(name).get_source().get_incarnation();
+    const Incarnation log = get_log(name);
     commit_entry(name, {.position = end_positions[log], .kind = replication::kBeginEntryKind}, is_copied);
   }
 
   void commit_entry(const std::string& name, storage::Entry entry, bool is_copied) {
-    const Incarnation log = nodes.at(name).get_source().get_incarnation();
+    const Incarnation log = get_log(name);
     const std::uint64_t index = end_indexes[log]++;
     entry.time = SystemTime{now.time_since_epoch() + commit_clock_offset};
-    // Each entry is a generation, so that retention can remove it.
-    const storage::GenerationId id{log, index + 1};
+    if (!records.contains(log)) change_record(name);
+    if (is_copied && is_replicated) copied_logs.insert(log);
     for (auto& [member_name, member] : nodes) {
-      if (!is_copied && member_name != name) continue;
-      member.group->open_generation(id, index, {name});
-      member.group->append_entry(id, index, view_entry(entry));
-      member.group->mark_committed(id, index + 1);
-      member.group->release_generation(id);
-      member.group->flush_changes();
+      if (member_name != name && !(is_copied && is_replicated)) continue;
+      // Each entry is a chunk, so that retention can remove it.
+      member.chunks->append_entry({log, is_replicated ? 1U : 0U}, name, index, view_entry(entry));
+      member.chunks->close_log(log);
+      member.chunks->poll_results();
+      member.open_copies[log] = {
+          .generation = 1, .voter_count = 3, .is_original = true, .end_index = index + 1};
     }
+    auto& retained_entries = nodes.at(name).retained_entries;
+    retained_entries.emplace_back(log, index);
+    for (; retained_entries.size() > max_retained_count; retained_entries.pop_front())
+      raise_floor(retained_entries.front().first, retained_entries.front().second + 1);
   }
 
   void start_consumer(const FeedOptions& options = {}) {
@@ -139,7 +192,8 @@ struct FeedHarness {
       if (record_observer) record_observer(record);
       if (record_callback) record_callback();
     });
-    reader->set_nodes({{"a"}, {"b"}, {"c"}}, now);
+    reader->set_nodes({names.begin(), names.end()}, now);
+    for (const auto& [log, record] : records) changed_logs.insert(log);
   }
   void restart_consumer(FeedOptions options = {}) {
     options.cursor = parse_feed_cursor(format_feed_cursor(reader->get_cursor()));
@@ -150,12 +204,22 @@ struct FeedHarness {
     for (constexpr Duration kStep = std::chrono::milliseconds{5}; duration > Duration::zero();
          duration -= kStep) {
       now += kStep;
+      if (is_controller_running) publish_records();
       reader->advance_time(now);
       for (auto& [name, node] : nodes) {
         node.advance_time(kStep);
         if (!node.is_paused) exchange_bytes(node);
       }
     }
+  }
+
+  void publish_records() {
+    FeedLogUpdate update{.is_verified = is_verified};
+    for (const Incarnation log : std::exchange(changed_logs, {})) {
+      update.records.push_back(records.at(log));
+      if (floors.contains(log)) update.floors[log] = floors.at(log);
+    }
+    reader->update_logs(update);
   }
 
   void exchange_bytes(Node& node) {
@@ -167,7 +231,7 @@ struct FeedHarness {
     };
     feed::FrameChannel& channel = reader->get_channel(node.name);
     if (!node.session) {
-      node.session.emplace(node.get_source(), node.consumers);
+      node.session.emplace(*node.source, node.consumers);
       channel.consume_output(sizeof(feed::kPreface));
     }
     transfer_output(channel, node.session->get_channel());
@@ -195,6 +259,13 @@ struct FeedHarness {
   std::map<std::string, Node> nodes;
   std::map<Incarnation, std::uint64_t> end_indexes;
   std::map<Incarnation, std::uint64_t> end_positions;
+  std::set<Incarnation> copied_logs;
+  std::size_t max_retained_count = SIZE_MAX;
+  std::map<Incarnation, LogRecord> records;
+  std::map<Incarnation, std::uint64_t> floors;
+  std::set<Incarnation> changed_logs;  // Since the consumer's last update.
+  bool is_controller_running = true;
+  bool is_verified = true;
   std::map<std::string, Stream> streams;  // By account.
   std::optional<feed::FeedReader> reader;
   FeedCallback record_observer;

@@ -63,14 +63,15 @@ TEST_P(FeedTest, DeliversEachRecordOnceAndInOrderThroughFaults) {
   }
 }
 
-TEST_P(FeedTest, NewRecordNeedsNoTimer) {
-  commit_orders("a", "alice", "a");
-  start_consumer();
-  run_for(1s);
-  commit_orders("a", "alice", "b");
-  exchange_bytes(nodes.at("a"));
-  reader->advance_time(now);
-  EXPECT_EQ(received["alice"], "ab");
+TEST(ReplicatedFeedTest, NewRecordNeedsNoTimer) {
+  FeedHarness harness(/*has_replication=*/true);
+  harness.commit_orders("a", "alice", "a");
+  harness.start_consumer();
+  harness.run_for(1s);
+  harness.commit_orders("a", "alice", "b");
+  harness.exchange_bytes(harness.nodes.at("a"));
+  harness.reader->advance_time(harness.now);
+  EXPECT_EQ(harness.received["alice"], "ab");
 }
 
 TEST_P(FeedTest, SharesPartitionTheAccounts) {
@@ -164,10 +165,11 @@ TEST_P(FeedTest, LostPredecessorBlocksUnlessSkipped) {
   commit_orders("a", "alice", "b");
   for (auto& [name, node] : nodes) {
     node.session.reset();
-    node.group.reset();
-    node.log.reset();
+    node.chunks.reset();
+    node.open_copies.clear();
     node.disk.erase_files();
-    restart_node(name);
+    disconnect_node(name);
+    node.start_process(!is_replicated);
   }
   commit_orders("b", "alice", "c");
   run_for(5s);
@@ -199,16 +201,16 @@ TEST(ReplicatedFeedTest, AnotherHolderReplacesOwnerThatStopsAnswering) {
 
 TEST(ReplicatedFeedTest, UndecidedEntryOfLostOwnerDelaysCatchUp) {
   FeedHarness harness(/*has_replication=*/true);
-  storage::GroupStorage& member = *harness.nodes.at("b").group;
-  member.open_generation({kLog, 1}, 0, {"a", "b"});
-  harness.nodes.at("b").append_each_byte({kLog, 1}, 0, "x");
+  harness.commit_orders("a", "alice", "a");
+  harness.nodes.at("a").is_paused = true;
+  ++harness.nodes.at("b").open_copies.at(harness.get_log("a")).end_index;
   harness.start_consumer();
   harness.run_for(5s);
-  EXPECT_TRUE(harness.received.empty());
   EXPECT_FALSE(harness.reader->get_status().is_caught_up);
   EXPECT_THAT(harness.reader->get_status().blockers, Contains(HasSubstr("has not decided")));
-  member.mark_committed({kLog, 1}, 1);
+  harness.commit_orders("a", "alice", "b");
   harness.run_for(1s);
+  EXPECT_EQ(harness.received["alice"], "ab");
   EXPECT_TRUE(harness.reader->get_status().is_caught_up);
 }
 
@@ -216,7 +218,7 @@ TEST(ReplicatedFeedTest, RestartedMemberIsNoPartOfMajority) {
   FeedHarness harness(/*has_replication=*/true);
   harness.commit_orders("a", "alice", "a");
   harness.nodes.at("a").is_paused = true;
-  harness.nodes.at("b").is_original = false;
+  harness.nodes.at("b").open_copies.at(harness.get_log("a")).is_original = false;
   harness.start_consumer();
   harness.run_for(5s);
   EXPECT_EQ(harness.received["alice"], "a");
@@ -245,54 +247,26 @@ TEST(ReplicatedFeedTest, CursorCoversEachEventAndRecordOfAnEntry) {
   EXPECT_THAT(harness.received, testing::ElementsAre(testing::Pair("alice", "ab<start>")));
 }
 
-TEST(ReplicatedFeedTest, ConsumerOfEventsWaitsInsteadOfReadingFromAnOlderNode) {
-  for (const bool needs_events : {false, true}) {
-    FeedOptions options;
-    if (needs_events) options.event_callback = [](const SessionEvent&) {};
-    feed::FeedReader reader(options, /*replica_count=*/3, [](const FeedRecord&) {});
-    reader.set_nodes({{"a"}}, {});
-    feed::FrameChannel node;
-    node.write_message(feed::Inventory{1, kLog, {{.log = kLog, .holder_names = {"a"}, .ranges = {{0, 1}}}}});
-    node.write_message(feed::ReadReply{kLog, 0, {{.index = 0}}});
-    reader.get_channel("a").append_input(node.get_output());
-    ASSERT_TRUE(reader.read_replies("a", {}));
-    reader.advance_time({});
-    EXPECT_EQ(reader.is_caught_up(), !needs_events);
-    EXPECT_EQ(reader.get_status().blockers.size(), needs_events ? 1 : 0);
-  }
-}
-
 TEST(ReplicatedFeedTest, LagOfABlockedConsumerIsTheAgeOfItsOldestUnreadEntry) {
   FeedHarness harness(/*has_replication=*/true);
   FeedHarness::Node& node = harness.nodes.at("a");
   harness.start_consumer({.name = "engine"});
-  const auto get_lag = [&] { return node.consumers.list_consumers(node.get_source().get_time()).at(0).lag; };
+  const auto get_lag = [&] { return node.consumers.list_consumers(node.disk.get_time()).at(0).lag; };
   harness.run_for(5s);
   EXPECT_LT(get_lag(), 1s);
   harness.streams["alice"].position = {kLog, 1};  // No node holds that log.
   harness.commit_orders("a", "alice", "a");
   harness.run_for(1s);
-  EXPECT_EQ(get_lag(), feed::get_reported_age(SystemTime{5s}, node.get_source().get_time()));
-}
-
-void commit_lossy_seal(FeedHarness& harness) {
-  storage::GroupStorage& member = *harness.nodes.at("b").group;
-  member.open_generation({kLog, 1}, 0, {"a", "b"});
-  const storage::Entry seal{
-      .kind = replication::kCommandEntryKind,
-      .data = replication::encode_command(replication::SealCommand{.may_lack_entries = true})};
-  member.append_entry({kLog, 1}, 0, view_entry(seal));
-  member.mark_committed({kLog, 1}, 1);
-  member.mark_sealed(kLog, 1);
-  member.flush_changes();
+  EXPECT_EQ(get_lag(), feed::get_reported_age(SystemTime{5s}, node.disk.get_time()));
 }
 
 // The cursor is at the seal, or the consumer has read beyond it before the disks were lost.
 TEST(ReplicatedFeedTest, SealAfterLostDisksBlocksUnlessSkipped) {
   for (const std::uint64_t entry_index : {0, 1, 5}) {
     FeedHarness harness(/*has_replication=*/true);
-    commit_lossy_seal(harness);
-    harness.start_consumer({.cursor = {{{kLog, {.entry_index = entry_index}}}}});
+    harness.change_record("a");
+    harness.seal_log("a", /*may_lack_entries=*/true);
+    harness.start_consumer({.cursor = {{{harness.get_log("a"), {.entry_index = entry_index}}}}});
     harness.run_for(5s);
     EXPECT_FALSE(harness.reader->get_status().is_caught_up);
     EXPECT_THAT(harness.reader->get_status().blockers, Contains(HasSubstr("has lost its disks")));
@@ -320,18 +294,15 @@ TEST(ReplicatedFeedTest, LateSnapshotOfAnIdlePredecessorDoesNotLetLaterRecordsPa
 
 TEST(ReplicatedFeedTest, UnconfirmedRecordBlocksUnlessSkipped) {
   FeedHarness harness(/*has_replication=*/true);
-  storage::GroupStorage& member = *harness.nodes.at("b").group;
-  member.open_generation({kLog, 1}, 0, {"a", "b"});
-  member.append_entry({kLog, 1}, 0, {.term = 2 | storage::kUnconfirmedTermBit, .position = 1});
-  member.mark_committed({kLog, 1}, 1);
-  member.flush_changes();
+  const Incarnation log = harness.get_log("a");
+  harness.commit_entry("a", {.term = 2 | storage::kUnconfirmedTermBit, .position = 1}, /*is_copied=*/true);
   harness.start_consumer();
   harness.run_for(5s);
-  EXPECT_EQ(harness.reader->get_cursor().positions.at(kLog).entry_index, 0u);
+  EXPECT_EQ(harness.reader->get_cursor().positions.at(log).entry_index, 0u);
   EXPECT_THAT(harness.reader->get_status().blockers, Contains(HasSubstr("has lost its disks")));
   harness.restart_consumer({.skip_missing_records = true});
   harness.run_for(1s);
-  EXPECT_EQ(harness.reader->get_cursor().positions.at(kLog).entry_index, 1u);
+  EXPECT_EQ(harness.reader->get_cursor().positions.at(log).entry_index, 1u);
 }
 
 // The predecessor lies behind more entries than the consumer buffers, and has the later commit time.
@@ -364,14 +335,14 @@ TEST(FeedSessionTest, RejectsInvalidRequests) {
   for (const auto& [name, write_request] : test_cases) {
     feed::FrameChannel channel;
     write_request(channel);
-    feed::FeedSession session(harness.nodes.at("a").get_source(), harness.nodes.at("a").consumers);
+    feed::FeedSession session(*harness.nodes.at("a").source, harness.nodes.at("a").consumers);
     session.get_channel().append_input(channel.get_output());
     EXPECT_FALSE(session.serve_requests({})) << name;
   }
 }
 
 TEST(FeedCursorTest, AcceptsSavedTextAndRejectsEveryTruncation) {
-  const FeedCursor cursor{{{kLog, {12, 3, 10}}, {kOtherLog, {.is_complete = true}}}};
+  const FeedCursor cursor{{{kLog, {12, 3, 10}}, {Incarnation{8}, {.is_complete = true}}}};
   const std::string text = format_feed_cursor(cursor);
   EXPECT_EQ(parse_feed_cursor("\xef\xbb\xbf" + text + "\r\n\r\n"), cursor);
   const FeedCursor skipping_cursor{{{kLog, {1, 0, 1, false, true, 7, {{3, 5}, {8, 9}}}}}, true, true};

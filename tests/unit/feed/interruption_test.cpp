@@ -18,7 +18,6 @@ class InterruptedFeed : public FeedHarness {
   InterruptedFeed(bool has_replication, std::uint64_t seed) : FeedHarness(has_replication, seed) {
     limit_retention();
     record_observer = [this](const FeedRecord& record) {
-      if (delivered_offsets.empty()) has_started_in_outage = !reader->get_status().unreachable_nodes.empty();
       delivered_offsets[std::string(record.account)].push_back(record.begin_offset.get_value());
       if (random() % 6 == 0) throw ConsumerStop{};
     };
@@ -36,19 +35,29 @@ class InterruptedFeed : public FeedHarness {
   }
 
   void disable_retention() {
-    for (auto& [name, node] : nodes) {
-      node.config.retention_size = DeliveryLogConfig{}.retention_size;
-      restart_node(name);
-    }
+    max_retained_count = SIZE_MAX;
+    for (const std::string& name : names) restart_node(name);
   }
 
   Offsets list_retained_offsets() {
     Offsets offsets;
     for (auto& [name, node] : nodes) {
-      replay_delivery_log(node.disk, [&](const ReplayedRecord& record) {
-        offsets[std::string(parse_log_payload(record.payload).value().account)].push_back(
-            record.begin_offset.get_value());
-      });
+      for (const auto& [log, index] : node.retained_entries) {
+        const auto add_offsets = [&](std::uint64_t, const storage::EntryView& entry) {
+          visit_entry_records(entry, [&](std::uint64_t, const storage::Record& record) {
+            if (const auto* delivery = std::get_if<DeliveryRecord>(&record)) {
+              offsets[std::string(parse_log_payload(delivery->payload).value().account)].push_back(
+                  delivery->begin_offset.get_value());
+            }
+          });
+          return false;
+        };
+        node.chunks
+            ->start_read(log, index,
+                         [&](const storage::ChunkEntries& entries) { entries.visit_entries(add_offsets); })
+            .value()
+            .get();
+      }
     }
     for (auto& [account, values] : offsets) std::ranges::sort(values);
     return offsets;
@@ -87,7 +96,6 @@ class InterruptedFeed : public FeedHarness {
   }
 
   FeedOptions options;
-  bool has_started_in_outage = false;
   Offsets delivered_offsets;
 };
 
@@ -106,12 +114,6 @@ TEST_P(FeedInterruptionTest, NewConsumerDeliversExactlyTheRetainedRecords) {
     feed.disable_retention();
     feed.start_consumer();
     feed.run_faults(/*step_count=*/10, /*burst_count=*/1);
-    // Such a consumer cannot know that the entries of an unreachable node had expired before its start.
-    if (feed.has_started_in_outage && !feed.finish_backlog()) {
-      ASSERT_THAT(feed.reader->get_status().blockers,
-                  testing::Contains(testing::HasSubstr("retention has removed")));
-      feed.options.skip_missing_records = true;
-    }
     ASSERT_TRUE(feed.finish_backlog()) << testing::PrintToString(feed.reader->get_status().blockers);
     ASSERT_EQ(feed.delivered_offsets, feed.list_retained_offsets());
     EXPECT_FALSE(feed.reader->get_cursor().has_skipped_links);

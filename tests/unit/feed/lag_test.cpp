@@ -9,13 +9,13 @@ using namespace std::chrono_literals;
 
 struct FeedLagTest : testing::Test, FeedHarness {
   FeedLagTest() : FeedHarness(/*has_replication=*/true) {
-    commit_clock_offset = node.get_source().get_time().time_since_epoch();
+    commit_clock_offset = node.disk.get_time().time_since_epoch();
     commit_orders("a", "alice", "v");
     start_consumer({.name = "engine"});
     run_for(3s);
   }
 
-  Duration get_lag() { return node.consumers.list_consumers(node.get_source().get_time()).at(0).lag; }
+  Duration get_lag() { return node.consumers.list_consumers(node.disk.get_time()).at(0).lag; }
 
   Node& node = nodes.at("a");
 };
@@ -33,6 +33,9 @@ TEST_F(FeedLagTest, StaleInventoryDoesNotResetTheLagOfASlowConsumer) {
 }
 
 TEST_F(FeedLagTest, GrowsWhileUnreachableNodesCanCommitAlone) {
+  reader->set_controller_reachable(false);
+  run_for(5s);
+  EXPECT_LE(get_lag(), 1s);
   for (const char* name : {"b", "c"}) {
     nodes.at(name).is_paused = true;
     disconnect_node(name);
@@ -47,7 +50,7 @@ TEST_F(FeedLagTest, NodeThatHasNotSeenABlockedConsumerDoesNotStartAtZero) {
   start_consumer({.cursor = {{{kLog, {.entry_index = 3}}}}, .name = "engine"});
   for (const Duration duration : {Duration{5ms}, Duration{2s}}) {
     run_for(duration);
-    EXPECT_EQ(get_lag(), node.get_source().get_time() - SystemTime{});
+    EXPECT_EQ(get_lag(), node.disk.get_time() - SystemTime{});
   }
 }
 

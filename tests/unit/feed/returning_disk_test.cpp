@@ -1,6 +1,4 @@
 // Logs that return after a skip: session events, and disks that were absent while their nodes ran.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/feed/feed_harness.h"
 
 namespace hst {
@@ -47,7 +45,7 @@ TEST_F(ReturningSessionTest, StartDoesNotFollowTheEndAtTheSameOffset) {
 
 struct ReturningDiskTest : testing::Test, FeedHarness {
   ReturningDiskTest() : FeedHarness(/*has_replication=*/false) {
-    other_disk.try_emplace("a", "a", random()).first->second.restart_log();
+    other_disk.try_emplace("a", "a", random()).first->second.start_process(/*is_converted=*/true);
   }
 
   // Exchanges the disk of node a, and the process on it, for the other one.
@@ -140,64 +138,11 @@ TEST_F(ReturningDiskTest, OrderHoldsIfTheConsumerHasNeverSeenTheDisk) {
 
 TEST_F(ReturningDiskTest, SkipBecomesFinalWhenTheOffsetsExceedTheirLimit) {
   ASSERT_NO_FATAL_FAILURE(make_skip_final());
-  const auto reports_skip = [&] {
-    run_consumer(/*skips_missing_records=*/false);
-    return reader->get_status().has_skipped_records;
-  };
-  EXPECT_FALSE(reports_skip());
   swap_disk();
-  EXPECT_TRUE(reports_skip());
-  EXPECT_FALSE(reports_skip());
   commit_orders("b", "alice", "x");
   run_consumer(/*skips_missing_records=*/true);
   EXPECT_EQ(received["alice"], "uwx");
   EXPECT_TRUE(reader->is_caught_up());
-}
-
-TEST_F(ReturningDiskTest, NextRunReportsAReturnThatFollowedAnotherSkip) {
-  ASSERT_NO_FATAL_FAILURE(make_skip_final());
-  ASSERT_TRUE(reader->get_status().has_skipped_records);
-  swap_disk();
-  run_for(2s);
-  run_consumer(/*skips_missing_records=*/false);
-  EXPECT_TRUE(reader->get_status().has_skipped_records);
-}
-
-TEST_F(ReturningDiskTest, CursorAheadOfARestoredDiskIsReportedAfterTheAnnouncedLastRecord) {
-  commit_orders("a", "alice", "u");
-  run_consumer(/*skips_missing_records=*/false);
-  nodes.at("a").session->announce_last_record();
-  run_for(100ms);
-  nodes.at("a").is_paused = true;
-  disconnect_node("a");
-  run_for(5s);
-  swap_disk();
-  const auto has_blocker = testing::Contains(testing::HasSubstr("older than the cursor"));
-  run_for(1s);
-  EXPECT_THAT(reader->get_status().blockers, has_blocker);
-  run_consumer(/*skips_missing_records=*/false);
-  EXPECT_THAT(reader->get_status().blockers, has_blocker);
-  EXPECT_FALSE(reader->is_caught_up());
-  run_consumer(/*skips_missing_records=*/true);
-  run_consumer(/*skips_missing_records=*/false);
-  EXPECT_TRUE(reader->is_caught_up());
-}
-
-TEST_F(ReturningDiskTest, NewNodeWithTheNameOfARemovedOneDoesNotBlock) {
-  commit_orders("a", "alice", "u");
-  run_consumer(/*skips_missing_records=*/false);
-  nodes.at("a").session->announce_last_record();
-  run_for(100ms);
-  nodes.at("a").is_paused = true;
-  reader->set_nodes({{"b"}, {"c"}}, now);
-  run_for(1s);
-  const FeedCursor cursor = reader->get_cursor();
-  reader.reset();
-  swap_disk();
-  start_consumer({.cursor = cursor});
-  run_for(2s);
-  EXPECT_TRUE(reader->is_caught_up());
-  EXPECT_FALSE(reader->get_status().has_skipped_records);
 }
 
 TEST_F(ReturningDiskTest, OrderHoldsIfASkippedNodeFirstReturnsWithoutItsDisk) {
@@ -206,26 +151,10 @@ TEST_F(ReturningDiskTest, OrderHoldsIfASkippedNodeFirstReturnsWithoutItsDisk) {
   EXPECT_EQ(received["alice"], "cb");
 }
 
-using ReturningDiskExpectedFailureTest = ReturningDiskTest;
-
-// It shows an open defect, and fails once that is fixed. The consumer has seen neither the disk nor a gap.
-TEST_F(ReturningDiskExpectedFailureTest, OrderHoldsIfAnUnknownDiskHasAConnectionsFirstRecords) {
+TEST_F(ReturningDiskTest, OrderHoldsIfAnUnknownDiskHasAConnectionsFirstRecords) {
   for (const char* name : {"a", "b"}) commit_orders(name, "alice", name);
   skip_unknown_disk();
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(received["alice"], "b"), "\"ba\"");
-}
-
-// It shows an open defect, and fails once that is fixed. The first run sees a backup without the order.
-TEST_F(ReturningDiskExpectedFailureTest, ReturnAfterAFinalSkipIsReportedDespiteAnOlderBackup) {
-  FeedCursor cursor;
-  cursor.positions[nodes.at("a").get_source().get_incarnation()] = {.is_complete = true,
-                                                                    .is_abandoned = true};
-  start_consumer({.cursor = cursor});
-  run_for(2s);
-  commit_orders("a", "alice", "v");
-  run_consumer(/*skips_missing_records=*/false);
-  EXPECT_EQ(received["alice"], "");
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(reader->get_status().has_skipped_records), "has_skipped_records");
+  EXPECT_EQ(received["alice"], "b");
 }
 
 }  // namespace

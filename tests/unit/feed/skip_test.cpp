@@ -54,9 +54,8 @@ TEST_F(FeedSkipTest, UnreachableLogIsNotExpired) {
 
 TEST_F(FeedSkipTest, RetentionThatOvertakesTheFirstRunBlocks) {
   limit_retention();
-  nodes.at("a").config.retention_size *= 2;
-  restart_node("a");
-  const auto get_expired_index = [&] { return nodes.at("a").get_source().list_logs().back().expired_index; };
+  max_retained_count = 40;
+  const auto get_expired_index = [&] { return floors[get_log("a")]; };
   for (int index = 0; index < 30; ++index) commit_orders("a", "alice", "x", /*is_copied=*/false);
   ASSERT_EQ(get_expired_index(), 0);
   start_consumer();
@@ -205,8 +204,11 @@ TEST_F(OneCopySkipTest, RecordWithoutAnAccountDoesNotReorderAFilteredBacklog) {
   commit_orders("b", "alice", "");
   Stream& stream = streams["alice"];
   const StreamOffset offset{stream.text.size()};
-  nodes.at("b").log->append_record(
-      {ConnectionId{storage::compute_checksum(to_bytes("alice"))}, stream.epoch, offset, offset + 1});
+  storage::Entry entry{.position = ++end_positions[get_log("b")]};
+  storage::encode_record(DeliveryRecord{ConnectionId{storage::compute_checksum(to_bytes("alice"))},
+                                        stream.epoch, offset, offset + 1},
+                         entry.data);
+  commit_entry("b", std::move(entry), /*is_copied=*/false);
   stream.text += '-';
   commit_orders("b", "alice", "y");
   restart_consumer({.account = "alice"});
@@ -219,17 +221,16 @@ TEST_F(OneCopySkipTest, RemovedNodeBlocksOnlyIfItMayHaveUnreadRecords) {
   start_consumer();
   run_for(1s);
   const FeedCursor earlier_cursor = reader->get_cursor();
-  nodes.at("c").session->announce_last_record();
-  run_for(100ms);
+  commit_orders("c", "bob", "x");
+  run_for(1s);
   const FeedCursor cursor = reader->get_cursor();
+  seal_log("c");
   nodes.at("c").is_paused = true;
-  commit_orders("a", "alice", "w");
-  for (const bool has_announcement : {false, true}) {
-    start_consumer({.cursor = has_announcement ? cursor : earlier_cursor});
-    reader->set_nodes({{"a"}, {"b"}}, now);
+  for (const bool has_read_all : {false, true}) {
+    start_consumer({.cursor = has_read_all ? cursor : earlier_cursor});
+    reader->set_nodes({"a", "b"}, now);
     run_for(1s);
-    EXPECT_EQ(received["alice"], has_announcement ? "vw" : "v");
-    EXPECT_EQ(reader->is_caught_up(), has_announcement);
+    EXPECT_EQ(reader->is_caught_up(), has_read_all);
   }
 }
 

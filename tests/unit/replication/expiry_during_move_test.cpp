@@ -8,10 +8,10 @@ TEST(ExpiryDuringMoveTest, RestartedHolderRetiresAGenerationThatNoOtherMemberHas
   GroupFixture group({.node_count = 4, .answer_retention = 10s});
   TestCluster& cluster = group.cluster;
   const auto get_generation = [&](std::size_t node_index) -> std::uint64_t {
-    for (const auto& log : cluster.get_log(node_index).get_source().list_logs()) {
-      if (log.log == group.ownership.incarnation) return log.member.generation;
-    }
-    return 0;
+    return cluster.get_log(node_index)
+        .get_source()
+        .list_open_copies()[group.ownership.incarnation]
+        .generation;
   };
   const auto set_all_isolated = [&](bool is_isolated) {
     for (std::size_t index = 0; index < cluster.get_node_count(); ++index)

@@ -41,9 +41,7 @@ struct GroupFixture {
   }
   // Whether the node has the table of the log of `ownership` in memory.
   bool holds_table(std::size_t node_index) {
-    return std::ranges::any_of(cluster.get_log(node_index).get_source().list_logs(), [&](const auto& log) {
-      return log.log == ownership.incarnation && log.member.generation > 0;
-    });
+    return cluster.get_log(node_index).get_source().list_open_copies().contains(ownership.incarnation);
   }
   void restart_with_old_disk(std::size_t node_index, const sim::MemoryDisk::Snapshot& snapshot) {
     cluster.kill_node(node_index);

@@ -6,6 +6,7 @@
 #include "connection/ownership_recorder.h"
 #include "group_fixture.h"
 #include "ownership/ownership_table.h"
+#include "tests/support/session_ends.h"
 
 namespace hst::replication_test {
 namespace {
@@ -58,27 +59,15 @@ struct HandoffFixture : GroupFixture {
     std::map<std::pair<Incarnation, std::uint64_t>, ReasonCode> ends;
     for (std::size_t node_index = 0; node_index < cluster.get_node_count(); ++node_index) {
       if (!cluster.get_process(node_index).log) continue;
-      LogSource& log_source = cluster.get_log(node_index).get_source();
-      for (const storage::LogDescription& log : log_source.list_logs()) {
-        for (std::uint64_t index = 0; index < log.get_committed_index(); ++index) {
-          std::optional<storage::EntryRead> read = log_source.start_read(log.log, index);
-          if (!read || !cluster.run_until([&] { return storage::is_read_finished(*read); })) continue;
-          if (const auto code = find_session_end(read->get().at(0))) ends[{log.log, index}] = *code;
-        }
-      }
+      visit_session_ends(
+          cluster.get_log(node_index).get_source(), [&](const auto& is_done) { cluster.run_until(is_done); },
+          [&](Incarnation log, std::uint64_t index, const SessionRecord& end) {
+            ends[{log, index}] = end.reason_code;
+          });
     }
     std::vector<ReasonCode> codes;
     for (const auto& [index, code] : ends) codes.push_back(code);
     return codes;
-  }
-  static std::optional<ReasonCode> find_session_end(const storage::Entry& entry) {
-    ByteView data = entry.kind == storage::kRecordsEntryKind ? ByteView(entry.data) : ByteView();
-    while (const std::optional<storage::Record> record = storage::decode_record(data)) {
-      const auto* details = std::get_if<OwnershipRecord>(&*record);
-      const auto* session = details ? std::get_if<SessionRecord>(&details->details) : nullptr;
-      if (session && session->kind == SessionRecord::Kind::kEnd) return session->reason_code;
-    }
-    return std::nullopt;
   }
 
   std::size_t target = 1;

@@ -1,4 +1,5 @@
 // The order of an account's records, across its sessions, in the feed and in a replay of the disks.
+#include "controller/feed_records.h"
 #include "feed/feed_reader.h"
 #include "feed/feed_session.h"
 #include "hst/delivery_log.h"
@@ -43,12 +44,14 @@ class AccountFeedTest : public AccountTest {
     feed::FeedReader reader(options, 3, [&](const FeedRecord& record) { text += to_text(record.data); });
     feed::ConsumerTable consumers;
     std::map<std::string, feed::FeedSession> sessions;
-    std::vector<FeedNode> feed_nodes;
+    std::set<std::string> names;
     for (const TestNode& node : nodes_) {
-      feed_nodes.push_back({node.member.name});
+      names.insert(node.member.name);
       sessions.try_emplace(node.member.name, node.log->get_source(), consumers);
     }
-    reader.set_nodes(feed_nodes, now_);
+    reader.set_nodes(names, now_);
+    reader.update_logs(
+        controller::decode_feed_update(control_plane_.read_store().records, /*is_verified=*/true));
     for (const auto& [name, session] : sessions)
       reader.get_channel(name).consume_output(sizeof(feed::kPreface));
     const auto transfer_output = [](feed::FrameChannel& source, feed::FrameChannel& target) {

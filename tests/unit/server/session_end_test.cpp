@@ -1,6 +1,5 @@
 // The cause and the time of the end that the logs record for a session.
-#include "storage/log_source.h"
-#include "storage/records.h"
+#include "tests/support/session_ends.h"
 #include "tests/unit/server/server_fixture.h"
 
 namespace hst::server {
@@ -18,30 +17,10 @@ class SessionEndTest : public ServerFixture {
   // Of the committed ends of all sessions. The admission node is a member of every log.
   std::vector<CloseCause> list_end_causes() {
     std::vector<CloseCause> causes;
-    LogSource& source = get_admission().log->get_source();
-    for (const storage::LogDescription& log : source.list_logs()) {
-      for (std::uint64_t index = 0; index < log.get_committed_index();) {
-        storage::EntryRead read = source.start_read(log.log, index).value();
-        run_until([&] { return storage::is_read_finished(read); });
-        const std::vector<storage::Entry> entries = read.get();
-        if (entries.empty()) throw std::runtime_error("unreadable entry at index=" + std::to_string(index));
-        index += entries.size();
-        for (const storage::Entry& entry : entries) {
-          if (entry.kind == storage::kRecordsEntryKind) append_end_causes(entry.data, causes);
-        }
-      }
-    }
+    visit_session_ends(
+        get_admission().log->get_source(), [&](const auto& is_done) { run_until(is_done); },
+        [&](Incarnation, std::uint64_t, const SessionRecord& end) { causes.push_back(end.cause); });
     return causes;
-  }
-
- private:
-  static void append_end_causes(ByteView records, std::vector<CloseCause>& causes) {
-    while (!records.empty()) {
-      const storage::Record record = storage::decode_record(records).value();
-      const auto* ownership = std::get_if<OwnershipRecord>(&record);
-      const auto* session = ownership ? std::get_if<SessionRecord>(&ownership->details) : nullptr;
-      if (session && session->kind == SessionRecord::Kind::kEnd) causes.push_back(session->cause);
-    }
   }
 };
 

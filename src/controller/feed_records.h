@@ -1,0 +1,29 @@
+#pragma once
+
+#include "controller/log_records.h"
+#include "controller/span_records.h"
+#include "hst/feed_client.h"
+
+namespace hst::controller {
+
+// The prefixes of the private records that a consumer of the feed reads.
+inline std::vector<std::string> list_feed_prefixes() {
+  return {std::string{kLogPrefix}, std::string{kFloorPrefix}};
+}
+
+// Ignores other records. Throws Error if one is malformed.
+inline FeedLogUpdate decode_feed_update(const RecordMap& changes, bool is_verified) {
+  FeedLogUpdate update{.is_verified = is_verified};
+  for (const auto& [key, record] : changes) {
+    if (record.value.empty()) continue;
+    if (key.starts_with(kLogPrefix)) {
+      update.records.push_back(decode_log(record.value));
+    } else if (key.starts_with(kFloorPrefix)) {
+      const FloorRecord floor = decode_floor(record.value);
+      update.floors[floor.log] = floor.index;
+    }
+  }
+  return update;
+}
+
+}  // namespace hst::controller
