@@ -44,7 +44,6 @@ class LifecycleRun {
   void draw_settings(HostConfig& config) {
     config.replication.replica_count = random_.draw_choice({2, 3, 3, 4, 5});
     config.log = {.segment_size = random_.draw_choice<std::uint64_t>({64 << 10, 256 << 10})};
-    if (random_.draw_bool(0.7)) config.log.uncompacted_size = 0;
     if (has_retention_ && random_.draw_bool(0.7)) config.log.retention_age = 5min;
     if (has_retention_ && random_.draw_bool(0.7)) config.log.retention_size = 8 * config.log.segment_size;
   }

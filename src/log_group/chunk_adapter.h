@@ -15,7 +15,7 @@ class ChunkAdapter final : public storage::ChunkHost {
   std::size_t get_background_backlog_size(const std::string& node_name) const override;
   std::optional<OpenGeneration> find_open_generation(Incarnation log) const override;
   std::vector<std::string> list_log_members(Incarnation log) const override;
-  std::uint64_t get_journal_size() const override { return 0; }
+  std::uint64_t get_journal_size() const override { return context_.storage.get_journal_size(); }
   bool is_disk_failed() const override { return context_.storage.get_failure().has_value(); }
 
  private:

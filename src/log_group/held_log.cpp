@@ -513,8 +513,6 @@ void HeldLog::handle_command(const Command& command) {
 void HeldLog::handle_seal() {
   const TableSeal& seal = table_.get_header().seal.value();
   next_members_.reset();
-  context_.storage.mark_sealed(id_, seal.end_index);
-  if (!seal.may_lack_entries) context_.storage.save_end_position(id_, table_.get_position());
   context_.schedule.request_tick();
   for (const OwnershipKey& key : proposals_.list_ownerships()) notify_endpoint(key);
   if (seal_monitor_) return;

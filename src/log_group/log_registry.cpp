@@ -3,6 +3,7 @@
 #include <utility>
 
 #include "log_group/tombstone.h"
+#include "storage/unrecorded_log.h"
 
 namespace hst::replication {
 
@@ -18,7 +19,7 @@ void LogRegistry::recover_logs() {
       is_used = context_.disk_epoch.recover_epoch(recovered);
     } else if (recovered.id.number == DiskWitness::kStorageGeneration) {
       is_used = context_.consensus.disk_witness.recover_positions(recovered);
-    } else {
+    } else if (recovered.id.number != storage::UnrecordedLog::kGeneration) {
       generations[recovered.id.log].push_back(std::move(recovered));
       continue;
     }

@@ -3,7 +3,8 @@
 #include <utility>
 
 #include "consensus/schedule.h"
-#include "storage/physical_log.h"
+#include "hst/types.h"
+#include "storage/commit.h"
 
 namespace hst::replication {
 

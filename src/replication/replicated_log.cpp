@@ -60,11 +60,11 @@ OrphanedLogStatus get_orphan_status(const HeldLog& log) {
 
 }  // namespace
 
-class ReplicatedLog::Implementation final : private storage::EntryCache, private PeerListener {
+class ReplicatedLog::Implementation final : private PeerListener {
  public:
   Implementation(LogFileSystem& file_system, ReplicatedLogConfig log_config)
       : config(validate_config(std::move(log_config))),
-        group_storage(file_system, config.storage, config.node_name, *this),
+        group_storage(file_system, config.storage, config.node_name),
         peers(config, group_storage.get_incarnation(), schedule, *this),
         consensus{group_storage.get_incarnation(),
                   file_system,
@@ -244,16 +244,6 @@ class ReplicatedLog::Implementation final : private storage::EntryCache, private
   void handle_reconnection(Peer& peer) override {
     registry.handle_reconnection(peer);
     chunk_keeper.handle_reconnection(peer.get_name());
-  }
-
-  storage::IndexRange get_committed_range(Incarnation id) const override {
-    const HeldLog* log = registry.find_log(id);
-    if (!log || !log->get_replica().is_established()) return {};
-    return {log->get_replica().get_first_index(), log->get_replica().get_commit_index()};
-  }
-
-  storage::EntryView get_entry(Incarnation id, std::uint64_t index) const override {
-    return to_storage_entry(registry.find_log(id)->get_replica().get_entry(index));
   }
 
   SyncMonitor sync_monitor_{config.member_timeout};

@@ -3,7 +3,7 @@
 
 #include "base/check.h"
 #include "sim/disk/memory_disk.h"
-#include "storage/encoding.h"
+#include "storage/migration/segment_format.h"
 
 namespace hst {
 namespace {
@@ -16,7 +16,7 @@ constexpr std::uint64_t kRecordCount = 6;
 Bytes make_payload(std::uint64_t offset) { return Bytes(150 * offset, static_cast<std::uint8_t>(offset)); }
 
 void decode_records(ByteView body) {
-  for (ByteView rest = body; const auto record = storage::decode_batch_record(rest); body = rest) {
+  for (ByteView rest = body; const auto record = storage::segments::decode_batch_record(rest); body = rest) {
     HST_CHECK(record->payload.size() + rest.size() < body.size(), "payload_size={} exceeds body_size={}",
               record->payload.size(), body.size());
   }

@@ -5,7 +5,7 @@ namespace hst::replication_test {
 namespace {
 
 TEST(ExpiredAnswerTest, OneHolderAnswersFromCompactedEntries) {
-  GroupFixture group({.answer_retention = 2s, .segment_size = 64 << 10, .uncompacted_size = 0});
+  GroupFixture group({.answer_retention = 2s, .segment_size = 64 << 10});
   std::vector<OwnershipId> ownerships;
   for (int count = 0; count < 100; ++count) {
     group.ownership = ownerships.emplace_back(group.workload.open_connection(0));

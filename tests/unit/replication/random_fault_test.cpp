@@ -26,7 +26,6 @@ ClusterOptions make_random_options(std::uint64_t seed, Variant variant) {
           .max_extra_delay = std::array<Duration, 3>{0ms, 5ms, 100ms}[random() % 3],
           .answer_retention = 1h,
           .segment_size = is_compacted ? 16U << 10 : 64U << 10,
-          .uncompacted_size = is_compacted ? 0 : DeliveryLogConfig{}.uncompacted_size,
           .entry_cache_size = variant == Variant::kSmallCache ? std::uint64_t{256} << seed % 5
                                                               : ClusterOptions{}.entry_cache_size};
 }

@@ -31,11 +31,7 @@ TEST(ReconfigurationTest, RollingRestartChangesReplicaCount) {
 
 // Writes as many tombstones of logs of node 0 as release 2aa85e4 kept.
 void add_evictable_tombstones(sim::MemoryDisk& disk) {
-  struct EmptyCache final : storage::EntryCache {
-    storage::IndexRange get_committed_range(Incarnation) const override { return {}; }
-    storage::EntryView get_entry(Incarnation, std::uint64_t) const override { return {}; }
-  } cache;
-  storage::GroupStorage storage(disk, {}, "1", cache);
+  storage::GroupStorage storage(disk, {}, "1");
   for (std::uint64_t number = 1; number <= 16; ++number) {
     const replication::Generation generation{
         .log = Incarnation{number}, .number = 1, .members = {{"0"}, {"1"}}};

@@ -104,15 +104,14 @@ std::shared_ptr<sim::MemoryDisk> TestCluster::create_disk(std::size_t node_index
 void TestCluster::start_process(std::size_t node_index, std::shared_ptr<sim::MemoryDisk> disk) {
   Process& process = processes_.emplace_back(*this, node_index, std::move(disk));
   nodes_[node_index].process = &process;
-  ReplicatedLogConfig config{.node_name = get_node_name(node_index),
-                             .nodes = directory_,
-                             .replica_count = options_.replica_count,
-                             .answer_retention = options_.answer_retention,
-                             .resume_timeout = options_.resume_timeout,
-                             .entry_cache_size = options_.entry_cache_size,
-                             .storage = {.segment_size = options_.segment_size,
-                                         .retention_size = options_.retention_size,
-                                         .uncompacted_size = options_.uncompacted_size}};
+  ReplicatedLogConfig config{
+      .node_name = get_node_name(node_index),
+      .nodes = directory_,
+      .replica_count = options_.replica_count,
+      .answer_retention = options_.answer_retention,
+      .resume_timeout = options_.resume_timeout,
+      .entry_cache_size = options_.entry_cache_size,
+      .storage = {.segment_size = options_.segment_size, .retention_size = options_.retention_size}};
   config.event_callback = [this, node_index](Incarnation log, const std::string& text) {
     if (event_callback) event_callback(text);
     if (std::getenv("HST_TEST_TRACE") == nullptr) return;

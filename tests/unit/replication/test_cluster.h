@@ -58,7 +58,6 @@ struct ClusterOptions {
   std::uint64_t segment_size = DeliveryLogConfig{}.segment_size;
   // One character for each node. By default each node has a domain of its own.
   std::string failure_domains{};
-  std::uint64_t uncompacted_size = DeliveryLogConfig{}.uncompacted_size;
   std::uint64_t retention_size = DeliveryLogConfig{}.retention_size;
   Duration resume_timeout = ReplicatedLogConfig{}.resume_timeout;
   std::uint64_t entry_cache_size = ReplicatedLogConfig{}.entry_cache_size;
