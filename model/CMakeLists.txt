@@ -20,10 +20,11 @@ add_model_test(log_records_start log_records verify HAS_START=1 REQUEST_COUNT=2)
 add_model_test(log_records_pairs log_records verify NODE_COUNT=3 FAULT_COUNT=2 HAS_START=1)
 add_model_test(log_records_drain log_records verify HAS_DRAIN=1 HAS_PROGRESS=1 REQUEST_COUNT=2 HAS_LOCAL_CLOSE=0)
 add_model_test(spans spans verify FAULT_COUNT=2)
+add_model_test(span_overlap span_overlap verify)
 add_model_test(processes processes verify)
 add_model_test(checkpoints checkpoints verify)
 add_model_test(state_transfer state_transfer verify)
-foreach(model handoff consensus generations recovery failover accounts registry controller log_records spans processes
+foreach(model handoff consensus generations recovery failover accounts registry controller log_records spans span_overlap processes
               checkpoints state_transfer takeover)
   add_model_test(${model}_variants ${model} variants)
 endforeach()

@@ -1,4 +1,4 @@
-/* A planned design: one spans/ record and its log's retention floor, through repair, a drain, bad disks and a store
+/* One spans/ record and its log's retention floor, through repair, a drain, bad disks and a store
    that rolls back. Each node is a failure domain. docs/internals/model.md explains the abstractions. */
 
 #ifndef NODE_COUNT
