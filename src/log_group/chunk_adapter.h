@@ -16,7 +16,8 @@ class ChunkAdapter final : public storage::ChunkHost {
   std::optional<OpenGeneration> find_open_generation(Incarnation log) const override;
   std::vector<std::string> list_log_members(Incarnation log) const override;
   std::uint64_t get_journal_size() const override { return context_.storage.get_journal_size(); }
-  bool is_disk_failed() const override { return context_.storage.get_failure().has_value(); }
+  // That includes a sync that hangs.
+  bool is_disk_failed() const override { return context_.peers.get_local_peer().get_health().is_disk_failed; }
 
  private:
   GroupContext& context_;
