@@ -50,7 +50,7 @@ struct NodeSettings {
   // Both are unlimited, because the log is the only record of the placed orders.
   Duration log_retention = Duration::max();
   std::uint64_t log_retention_size = std::numeric_limits<std::uint64_t>::max();
-  std::size_t log_segment_size = std::size_t{64} << 20;
+  std::size_t log_segment_size = std::size_t{16} << 20;
 
   bool is_metrics_enabled = true;  // The key is "metrics". Applies to nodes that have a metrics_address.
 };

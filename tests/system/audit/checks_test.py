@@ -18,7 +18,7 @@ from .record import (
     Incident,
     Record,
     ResourceSample,
-    SegmentFile,
+    ChunkFile,
     Session,
     Settings,
     get_tag,
@@ -127,7 +127,7 @@ def reach_retention(record):
     """A node's log has filled by time 2.5, and the run lasts much longer."""
     replicate_logs(record)
     set_fields("samples", 0, log_size=48 << 20)(record)
-    record.segments = [SegmentFile("gateway-0", time, 12 << 20) for time in (1, 2, 2.5, 40)]
+    record.chunks = [ChunkFile("gateway-0", time, 12 << 20) for time in (1, 2, 2.5, 40)]
     for table in ("deliveries", "surviving_deliveries"):
         set_fields(table, 4, time=45)(record)
     set_fields("faults", 0, start_time=46, end_time=47)(record)

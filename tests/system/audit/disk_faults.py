@@ -1,6 +1,8 @@
-"""Damages a stopped node's delivery log, using the format in docs/internals/delivery-log.md."""
+"""Damages a stopped node's journal, using the format in docs/internals/journal.md."""
 
 import ctypes
+import math
+import os
 import random
 import shutil
 import struct
@@ -12,8 +14,10 @@ from pathlib import Path
 SECTOR_SIZE = 512
 SALT_OFFSET = 48
 BLOCK_SIZE_OFFSET = 72
-BATCH_HEADER = struct.Struct("<QQQQII")
-RECORDS_KIND = 2
+PAYLOAD_SIZE = 496
+BATCH_START_BIT = 1 << 63
+BATCH_PREFIX = struct.Struct("<QQQ")  # The size of the items, the position and the time.
+LOG_FILE_PATTERNS = ("journal-*", "chunk-*", "floor-*", "*.segment")
 
 
 @dataclass(frozen=True)
@@ -23,30 +27,39 @@ class Disk:
     generator: random.Random
 
 
-class Segment:
+class JournalFile:
+    """The batches of a file's last use. Each is the byte range of the sectors that hold its items."""
+
     def __init__(self, path: Path) -> None:
         self.path = path
         self.content = path.read_bytes()
         (self.salt,) = struct.unpack_from("<Q", self.content, SALT_OFFSET)
-        self.block_size = struct.unpack_from("<Q", self.content, BLOCK_SIZE_OFFSET)[0] or SECTOR_SIZE
+        self.block_size: int = struct.unpack_from("<Q", self.content, BLOCK_SIZE_OFFSET)[0]
+        self.use = self.read_tag(self.block_size) & ~BATCH_START_BIT
         self.batches: list[range] = []
         self.next_position = 0
         self.end_offset = self.block_size
-        while self.count_free_sectors() > 0 and not self.is_filler(self.end_offset):
-            _, _, position, _, size, _ = BATCH_HEADER.unpack_from(self.content, self.end_offset)
-            batch = range(self.end_offset, self.end_offset + BATCH_HEADER.size + size)
+        while self.count_free_sectors() > 0 and self.read_tag(self.end_offset) == self.use | BATCH_START_BIT:
+            size, position, _ = BATCH_PREFIX.unpack_from(self.content, self.end_offset)
+            sector_count = math.ceil((BATCH_PREFIX.size + size) / PAYLOAD_SIZE)
+            batch = range(self.end_offset, self.end_offset + sector_count * SECTOR_SIZE)
             self.batches.append(batch)
             self.next_position = position + 1
             self.end_offset = batch.stop + -batch.stop % self.block_size
 
     def count_free_sectors(self) -> int:
-        return int(len(self.content) - self.end_offset - self.block_size) // SECTOR_SIZE
+        return (len(self.content) - self.end_offset - self.block_size) // SECTOR_SIZE
 
-    def get_seed(self, offset: int) -> int:
-        return int((self.salt + offset) % 2**64)
+    def read_tag(self, offset: int) -> int:
+        return int(struct.unpack_from("<Q", self.content, offset + PAYLOAD_SIZE)[0])
 
-    def is_filler(self, offset: int) -> bool:
-        return self.content.startswith(struct.pack("<Q", self.get_seed(offset) | 1), offset)
+    def write_sector(self, offset: int, payload: bytes, tag: int) -> None:
+        compute_hash = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
+        compute_hash.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
+        compute_hash.restype = ctypes.c_uint64
+        fields = payload + struct.pack("<Q", tag)
+        checksum = compute_hash(fields, len(fields), (self.salt + offset) % 2**64)
+        self.overwrite(offset, fields + struct.pack("<Q", checksum))
 
     def overwrite(self, offset: int, content: bytes) -> None:
         with self.path.open("r+b") as file:
@@ -54,19 +67,20 @@ class Segment:
             file.write(content)
 
 
-def find_active_segment(disk: Disk) -> Segment:
-    paths = sorted(disk.log_directory.glob("*.segment"), reverse=True)
-    return next(segment for segment in map(Segment, paths) if segment.batches)
+def find_active_file(disk: Disk) -> JournalFile:
+    paths = disk.log_directory.glob("journal-*")
+    return max((file for file in map(JournalFile, paths) if file.batches), key=lambda file: file.use)
 
 
 def back_up_log(disk: Disk) -> None:
     shutil.rmtree(disk.backup_directory, ignore_errors=True)
     disk.backup_directory.mkdir(parents=True)
-    for path in sorted(disk.log_directory.glob("*.segment")):
-        try:
-            shutil.copy2(path, disk.backup_directory)
-        except FileNotFoundError:  # The running node's retention removed it.
-            pass
+    for pattern in LOG_FILE_PATTERNS:
+        for path in sorted(disk.log_directory.glob(pattern)):
+            try:
+                shutil.copy2(path, disk.backup_directory)
+            except FileNotFoundError:  # The running node has removed it.
+                pass
 
 
 def keep_log(disk: Disk) -> None:
@@ -75,40 +89,32 @@ def keep_log(disk: Disk) -> None:
 
 def tear_write(disk: Disk) -> None:
     """Appends a batch of three sectors, of which only one or two reached the disk."""
-    segment = find_active_segment(disk)
-    if segment.count_free_sectors() < 3:
+    file = find_active_file(disk)
+    if file.count_free_sectors() < 3:
         return
-    compute_hash = ctypes.CDLL("libxxhash.so.0").XXH3_64bits_withSeed
-    compute_hash.argtypes = [ctypes.c_char_p, ctypes.c_size_t, ctypes.c_uint64]
-    compute_hash.restype = ctypes.c_uint64
-    seed = segment.get_seed(segment.end_offset)
-    body = disk.generator.randbytes(3 * SECTOR_SIZE - BATCH_HEADER.size)
-    body_checksum = compute_hash(body, len(body), seed)
-    fields = BATCH_HEADER.pack(
-        0, body_checksum, segment.next_position, time.time_ns(), len(body), RECORDS_KIND
-    )[8:]
-    batch = struct.pack("<Q", compute_hash(fields, len(fields), seed)) + fields + body
-    sector_offsets = range(0, len(batch), SECTOR_SIZE)
-    for offset in disk.generator.sample(sector_offsets, disk.generator.randint(1, 2)):
-        segment.overwrite(segment.end_offset + offset, batch[offset:][:SECTOR_SIZE])
+    size = 3 * PAYLOAD_SIZE - BATCH_PREFIX.size
+    batch = BATCH_PREFIX.pack(size, file.next_position, time.time_ns()) + disk.generator.randbytes(size)
+    for index in disk.generator.sample(range(3), disk.generator.randint(1, 2)):
+        offset = index * PAYLOAD_SIZE
+        tag = file.use | (BATCH_START_BIT if index == 0 else 0)
+        file.write_sector(file.end_offset + index * SECTOR_SIZE, batch[offset:][:PAYLOAD_SIZE], tag)
 
 
 def flip_bit(disk: Disk) -> None:
     """Prefers the last batch, in which corruption is hardest to tell from a torn write."""
-    segment = find_active_segment(disk)
-    batch = disk.generator.choice([segment.batches[-1], disk.generator.choice(segment.batches)])
+    file = find_active_file(disk)
+    batch = disk.generator.choice([file.batches[-1], disk.generator.choice(file.batches)])
     offset = disk.generator.choice(batch)
-    segment.overwrite(offset, bytes([segment.content[offset] ^ 1 << disk.generator.randrange(8)]))
+    file.overwrite(offset, bytes([file.content[offset] ^ 1 << disk.generator.randrange(8)]))
 
 
 def truncate_log(disk: Disk) -> None:
-    """Cuts the active segment at a batch boundary, or removes it."""
-    segment = find_active_segment(disk)
+    """Cuts the active file at a batch boundary, or removes it."""
+    file = find_active_file(disk)
     if disk.generator.random() < 0.5:
-        segment.path.unlink()
+        file.path.unlink()
     else:
-        with segment.path.open("r+b") as file:
-            file.truncate(disk.generator.choice(segment.batches[-20:]).start)
+        os.truncate(file.path, disk.generator.choice(file.batches[-20:]).start)
 
 
 def erase_log(disk: Disk) -> None:

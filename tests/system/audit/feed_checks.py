@@ -42,15 +42,15 @@ def has_reached_retention(record: Record) -> bool:
 
 
 def find_retention_horizon(record: Record) -> float:
-    """Returns the time since which no node has added segments of half the retention size.
+    """Returns the time since which no node has added chunks of half the retention size.
 
-    The segment that was active then, and its spare, take at most the other half. So nothing later expired.
+    The journal and the chunks that were open then take at most the other half. So nothing later expired.
     """
     sizes: Counter[str] = Counter()
-    for segment in sorted(record.segments, key=lambda segment: -segment.time):
-        sizes[segment.node] += segment.size
-        if sizes[segment.node] >= record.settings.retention_size / 2:
-            return segment.time
+    for chunk in sorted(record.chunks, key=lambda chunk: -chunk.time):
+        sizes[chunk.node] += chunk.size
+        if sizes[chunk.node] >= record.settings.retention_size / 2:
+            return chunk.time
     return -math.inf
 
 

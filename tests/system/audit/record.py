@@ -109,7 +109,7 @@ class ResourceSample:
 
 
 @dataclass
-class SegmentFile:
+class ChunkFile:
     node: str
     time: float  # Of the first sample that saw it.
     size: int  # The largest one.
@@ -135,7 +135,7 @@ class Record:
     faults: list[Fault] = field(default_factory=list)
     commands: list[Command] = field(default_factory=list)
     samples: list[ResourceSample] = field(default_factory=list)
-    segments: list[SegmentFile] = field(default_factory=list)
+    chunks: list[ChunkFile] = field(default_factory=list)
     incidents: list[Incident] = field(default_factory=list)
 
     def get_stream_path(self, session_name: str, stream_name: str) -> Path:

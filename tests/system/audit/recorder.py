@@ -16,7 +16,7 @@ from .plan import GATEWAYS, NODES, PlannedFault, cycle_shuffled, plan_faults
 from .program import Program
 from .races import CLOSING_ACCOUNTS, race_half_closes, race_signals, race_truncated_orders
 from .record import Record, Session
-from .resources import SegmentSampler, sample_resources
+from .resources import ChunkSampler, sample_resources
 from .rotation import rotate_credentials
 from .sequence import FaultSequence
 from .traffic import BULK_BEHAVIORS, Traffic
@@ -30,7 +30,7 @@ class Recorder:
         self.cluster = Cluster(program, record)
         reader_type = ReplicatedLogReader if self.settings.is_replicated else LogReader
         self.log_readers = {node: reader_type(self.cluster, node) for node in NODES}
-        self.segment_sampler = SegmentSampler(self.cluster)
+        self.chunk_sampler = ChunkSampler(self.cluster)
         self.accounts: list[str] = []
         self.end_time = 0.0
 
@@ -97,7 +97,7 @@ class Recorder:
         owners = itertools.cycle(NODES if self.settings.is_replicated else GATEWAYS)
         while not workload.done():
             await asyncio.wait([workload], timeout=SAMPLE_INTERVAL_S)
-            self.segment_sampler.sample_segments()
+            self.chunk_sampler.sample_chunks()
             if time.time() < self.end_time:
                 for node in NODES:
                     sample_resources(self.cluster, node)
@@ -133,7 +133,7 @@ class Recorder:
         assign_owners(record)
         await cluster.stop_server(self.settings.create_generator("last loss").choice(GATEWAYS))
         await FeedReader(cluster, record.surviving_deliveries).read_feed()
-        self.segment_sampler.sample_segments()
+        self.chunk_sampler.sample_chunks()
 
     async def record_run(self) -> None:
         try:

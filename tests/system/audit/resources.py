@@ -7,7 +7,7 @@ from contextlib import suppress
 from pathlib import Path
 
 from .cluster import Cluster
-from .record import ResourceSample, SegmentFile
+from .record import ResourceSample, ChunkFile
 
 
 def sum_file_sizes(paths: set[Path]) -> int:
@@ -18,21 +18,21 @@ def sum_file_sizes(paths: set[Path]) -> int:
     return size
 
 
-class SegmentSampler:
+class ChunkSampler:
     """Records how much each node has written since any time, which bounds what retention may remove."""
 
     def __init__(self, cluster: Cluster) -> None:
         self.cluster = cluster
-        self.files: dict[tuple[Path, int], SegmentFile] = {}  # By path and inode.
+        self.files: dict[tuple[Path, int], ChunkFile] = {}  # By path and inode.
 
-    def sample_segments(self) -> None:
+    def sample_chunks(self) -> None:
         for node in self.cluster.nodes:
-            for path in map(Path, glob.glob(f"{self.cluster.get_log_directory(node)}/*.segment")):
+            for path in map(Path, glob.glob(f"{self.cluster.get_log_directory(node)}/chunk-*")):
                 with suppress(FileNotFoundError):  # Retention or a disk fault removed it.
                     status = path.stat()
                     if (key := (path, status.st_ino)) not in self.files:
-                        self.files[key] = SegmentFile(node, time.time(), 0)
-                        self.cluster.record.segments.append(self.files[key])
+                        self.files[key] = ChunkFile(node, time.time(), 0)
+                        self.cluster.record.chunks.append(self.files[key])
                     self.files[key].size = max(self.files[key].size, status.st_size)
 
 

@@ -26,22 +26,22 @@ def test_final_offset_after_chmod_of_crashed_log(cluster: Cluster) -> None:
     cluster.stop_nodes(["gateway-0"])
     client.write_input(b"2")
     time.sleep(3)
-    for segment in cluster.get_log_directory("gateway-0").glob("*.segment"):
-        segment.chmod(0o600)
+    for path in cluster.get_log_directory("gateway-0").glob("journal-*"):
+        path.chmod(0o600)
     cluster.start_nodes(["gateway-0"])
     client.wait_for_exit()
     assert client.errors.endswith("final_offset=1"), client.errors
 
 
 @register_case
-def test_feed_reports_deleted_oldest_segment(cluster: Cluster) -> None:
+def test_feed_reports_deleted_oldest_chunk(cluster: Cluster) -> None:
     client = start_cluster_with_session(cluster, log_segment_size="64KiB")
     for _ in range(16):
         client.commit_bytes(bytes(16 << 10))
     client.close_input()
     client.wait_for_exit()
     cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
-    min(cluster.get_log_directory("gateway-0").glob("*.segment")).unlink()
+    min(cluster.get_log_directory("gateway-0").glob("chunk-*")).unlink()
     cluster.start_nodes(["gateway-0"])
     feed = cluster.run_hst("log", "--raw")
     assert feed.wait_for_exit() == 1, f"read {len(feed.output)} of {client.input_size} bytes: {feed.errors}"

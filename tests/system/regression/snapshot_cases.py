@@ -23,9 +23,8 @@ def test_snapshot_omits_output_that_idle_sessions_have_saved(cluster: Cluster) -
         client.start_reading_output()
         require_value(client.wait_for_output(REPLY_COUNT << 20), f"missing replies: {client.errors}")
 
-    def list_segment_sizes() -> dict[str, int]:
-        paths = cluster.get_log_directory("gateway-0").glob("*.segment")
-        return {path.name: path.stat().st_size for path in paths}
+    def measure_journal(name: str) -> int:
+        return sum(path.stat().st_size for path in cluster.get_log_directory(name).glob("journal-*"))
 
     def commit_order() -> None:
         size = len(clients[0].output) + REPLY_SIZE
@@ -34,10 +33,11 @@ def test_snapshot_omits_output_that_idle_sessions_have_saved(cluster: Cluster) -
 
     member = next(name for name in cluster.list_members("gateway-0")[1:] if name != "admission-0")
     commit_order()
-    last_name = max(list_segment_sizes())
+    joiner = next(name for name in cluster.names if name not in cluster.list_members("gateway-0"))
     cluster.stop_nodes([member], signal.SIGTERM)
     require_value(wait_until(lambda: member not in cluster.list_members("gateway-0")), "no change of members")
     commit_order()
-    # A large snapshot gets a segment of its own size.
-    sizes = [size for name, size in list_segment_sizes().items() if name >= last_name]
-    assert max(sizes) < 3 << 20, sizes
+    # The new member stores the table and the recent entries. Its first files and its spare take 2.3 MiB.
+    require_value(wait_until(lambda: joiner in cluster.list_members("gateway-0")), "no new member")
+    cluster.wait_for_replication()
+    assert measure_journal(joiner) < (TERMINAL_COUNT * REPLY_COUNT << 20) // 2, measure_journal(joiner)

@@ -215,12 +215,12 @@ TEST_F(RingWorkerTest, ActiveInterceptionSeesTheSyncsOnAThread) {
 // The open file of a write in progress keeps its lock after its process has ended.
 TEST_F(RingWorkerTest, RecoveryWaitsForTheWriteOfAKilledProcess) {
   RingLog(log_path_).commit_records(2);
-  std::vector<std::filesystem::path> segments;
+  std::vector<std::filesystem::path> files;
   for (const std::filesystem::path& path : std::filesystem::directory_iterator(log_path_)) {
-    if (path.extension() == ".segment") segments.push_back(path);
+    if (path.filename().native().starts_with("journal-")) files.push_back(path);
   }
-  ASSERT_FALSE(segments.empty());
-  const int descriptor = open(std::ranges::min(segments).c_str(), O_RDWR | O_CLOEXEC);
+  ASSERT_FALSE(files.empty());
+  const int descriptor = open(std::ranges::min(files).c_str(), O_RDWR | O_CLOEXEC);
   struct flock lock{.l_type = F_WRLCK, .l_whence = SEEK_SET, .l_start = 4096};
   ASSERT_EQ(fcntl(descriptor, F_OFD_SETLK, &lock), 0);
   const auto recovery = std::async(std::launch::async, [&] { DeliveryLog{log_path_}; });
