@@ -101,7 +101,7 @@ struct ReplicationStatus {
   std::uint64_t member_change_count = 0;  // Of this node's log.
   // Of the current `members`. At most 2 if the loss of one domain would leave them without a quorum.
   std::size_t failure_domain_count = 0;
-  std::vector<LogRange> lost_ranges;  // Entries that this node should hold, and that no node has.
+  std::vector<LogRange> lost_ranges;          // Entries that this node should hold, and that no node has.
   std::vector<std::string> account_blockers;  // Sentences for the operator.
 };
 
@@ -153,13 +153,15 @@ class ReplicatedLog final : public ReplicatedStore {
   // The bytes of chunks that this process has sent to other holders.
   std::uint64_t get_sent_chunk_size() const;
   // For a clean stop, after the last connection has closed: sets kStopping and seals this node's log. Keep
-  // driving the Endpoint until is_closed(), and then call flush_changes().
+  // driving the Endpoint until is_closed(), and then call close_storage().
   void start_close();
   // True once the seal is committed and no other log needs this node, or after twice member_timeout. An owner
   // that is silent, or that is stopping too and has no quorum without this node, adds up to seal_timeout.
   bool is_closed() const;
   // Waits for the disk.
   void flush_changes();
+  // The same, as the last call. With one copy, only then is a copy of the directory known to be complete.
+  void close_storage();
   // True if this incarnation can never commit again: the members have sealed its log, or it has been without
   // a quorum for seal_timeout while other nodes could form one. poll_committed_position() then throws. A new
   // ReplicatedLog and Endpoint on the same directory can serve at once.

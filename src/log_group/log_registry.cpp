@@ -188,10 +188,7 @@ DeliveryAnswer LogRegistry::answer_query(const OwnershipId& ownership,
     return {has_no_table ? DeliveryState::kUnknown : DeliveryState::kPending, {}};
   }
   // This node may have lost its disk, so it must not end a query that another member can answer.
-  const DeliveryAnswer answer = context_.storage.find_unreplicated_delivery(ownership, positions);
-  return answer.state == DeliveryState::kUnknown && context_.config.replica_count > 1
-             ? DeliveryAnswer{DeliveryState::kPending, {}}
-             : answer;
+  return {context_.config.replica_count > 1 ? DeliveryState::kPending : DeliveryState::kUnknown, {}};
 }
 
 bool LogRegistry::may_have_expired_rows(Incarnation log) const {

@@ -32,6 +32,10 @@ std::optional<Replica> recover_replica(const storage::GroupStorage& storage,
   const std::optional<std::size_t> slot = state.generation.find_slot(storage.get_node_name());
   if (slot && storage.get_disk_history().is_damaged_since(state.generation.members[*slot].original))
     state.integrity = std::max(state.integrity, CopyIntegrity::kPossiblyLost);
+  // No other voter could show that a copied or restored directory is old.
+  if (slot && state.generation.members[*slot].is_voter && count_voters(state.generation.members) == 1 &&
+      !storage.get_disk_history().has_all_batches_since(state.generation.members[*slot].original))
+    state.integrity = std::max(state.integrity, CopyIntegrity::kPossiblyLost);
 
   std::vector<Entry> entries;
   for (auto& [term, position, kind, data, time] : recovered.entries) {

@@ -325,6 +325,11 @@ bool ReplicatedLog::is_closed() const {
 
 void ReplicatedLog::flush_changes() { implementation_->group_storage.flush_changes(); }
 
+void ReplicatedLog::close_storage() {
+  flush_changes();
+  implementation_->group_storage.close_journal();
+}
+
 bool ReplicatedLog::needs_restart() const { return implementation_->owner.get_failure().has_value(); }
 
 std::vector<Incarnation> ReplicatedLog::force_recovery(const std::string& owner_name,

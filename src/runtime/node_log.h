@@ -33,7 +33,7 @@ class NodeLog {
   bool needs_restart() const { return log_.needs_restart(); }
   bool is_removal_unsafe() const { return log_.is_removal_unsafe(); }
   // Waits for the disk.
-  void close_log() { log_.flush_changes(); }
+  void close_log() { log_.close_storage(); }
 
  private:
   std::unique_ptr<LogFileSystem> file_system_;

@@ -8,6 +8,7 @@
 #include "storage/chunk_expiry.h"
 #include "storage/group_storage.h"
 #include "storage/unrecorded_log.h"
+#include "storage/unreplicated_logs.h"
 
 namespace hst {
 
@@ -24,6 +25,7 @@ class DeliveryLog::Implementation {
         worker_(file_system.create_worker([this] { return run_retention_step(); })) {
     for (const storage::RecoveredGeneration& generation : storage_.take_recovered_generations())
       earlier_logs_.push_back(generation.id.log);
+    earlier_answers_.read_logs(storage_.get_chunks(), storage_.get_disk_history(), config.recovery_size);
     storage_.open_generation(id_, /*begin_index=*/0, {""});
     storage_.flush_journal();
     throw_if_failed();
@@ -102,7 +104,7 @@ class DeliveryLog::Implementation {
   DeliveryAnswer find_delivery(const OwnershipId& ownership, ObservedPositions positions) {
     const std::lock_guard lock(mutex_);
     const std::uint64_t committed_position = poll_commits();
-    if (ownership.incarnation != id_.log) return storage_.find_unreplicated_delivery(ownership, positions);
+    if (ownership.incarnation != id_.log) return earlier_answers_.find_delivery(ownership, positions);
     if (has_open_record(ownership)) return {DeliveryState::kPending};
     index_.set_end_position(committed_position);
     return index_.find_delivery(ownership, positions);
@@ -172,7 +174,7 @@ class DeliveryLog::Implementation {
         {storage_.get_disk_history(), storage_.get_journal_size() + index_.get_max_file_size(),
          storage_.get_time()});
     index_.remove_prefix(chunks.get_floor(id_.log));
-    storage_.remove_expired_answers();
+    earlier_answers_.remove_expired_entries(chunks);
     std::erase_if(earlier_logs_, [&](Incarnation log) {
       const bool has_expired = chunks.get_floor(log) > 0 && chunks.get_indexes(log).empty();
       if (has_expired) storage_.release_generation({log, storage::UnrecordedLog::kGeneration});
@@ -207,6 +209,7 @@ class DeliveryLog::Implementation {
   storage::GroupStorage storage_;
   const storage::GenerationId id_;
   storage::DeliveryIndex index_;
+  storage::UnreplicatedAnswers earlier_answers_;
   std::vector<Incarnation> earlier_logs_;  // Those with an UnrecordedLog.
   std::deque<UnsyncedEntry> unsynced_entries_;
   std::uint64_t end_index_ = 0;

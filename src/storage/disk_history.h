@@ -50,6 +50,12 @@ class DiskHistory {
   bool has_all_batches(Incarnation process) const {
     return is_intact_since(process) && find_process(process)->is_complete;
   }
+  // The same for `process` and all later ones that have ended.
+  bool has_all_batches_since(Incarnation process) const {
+    return is_intact_since(process) &&
+           std::all_of(find_process(process), processes_.data() + processes_.size(),
+                       [](const Process& later) { return later.is_complete || !later.end_position; });
+  }
   // Any damage counts if `process` has not written the directory.
   bool is_damaged_since(Incarnation process) const { return damaged_count_ && !is_intact_since(process); }
   // Whether `process` has written the directory, which has fewer than `position` of its batches.

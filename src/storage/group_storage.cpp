@@ -7,6 +7,7 @@
 #include "storage/live_writer.h"
 #include "storage/migration/converter.h"
 #include "storage/unrecorded_log.h"
+#include "storage/unreplicated_logs.h"
 
 namespace hst::storage {
 namespace {
@@ -59,7 +60,6 @@ GroupStorage::GroupStorage(LogFileSystem& file_system, const DeliveryLogConfig& 
       generations_.push_back(std::move(generation));
     }
   }
-  unreplicated_answers_.read_logs(chunks_, get_disk_history(), config.recovery_size);
 }
 
 RecoveredJournal GroupStorage::recover_directory(const DeliveryLogConfig& config) {

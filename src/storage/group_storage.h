@@ -8,7 +8,6 @@
 #include "hst/delivery_log.h"
 #include "storage/chunks/chunk_store.h"
 #include "storage/journal/journal.h"
-#include "storage/unreplicated_logs.h"
 
 namespace hst::storage {
 
@@ -35,13 +34,6 @@ class GroupStorage {
   const std::vector<std::string>& get_recovery_warnings() const { return warnings_; }
   // As of the start of this process, which is its last.
   const DiskHistory& get_disk_history() const { return journal_.get_disk_history(); }
-  // For an earlier incarnation that wrote this directory without replication. kUnknown for any other.
-  DeliveryAnswer find_unreplicated_delivery(const OwnershipId& ownership,
-                                            DeliveryStore::ObservedPositions positions) {
-    return unreplicated_answers_.find_delivery(ownership, positions);
-  }
-  // Frees the memory of those answers that the chunks' floors have expired.
-  void remove_expired_answers() { unreplicated_answers_.remove_expired_entries(chunks_); }
 
   // Precedes the other calls for `id`. The owner's node is the first of `member_names`.
   void open_generation(GenerationId id, std::uint64_t begin_index,
@@ -124,7 +116,6 @@ class GroupStorage {
   RecoveredJournal recovered_;  // Empty after the constructor.
   ChunkStore chunks_;
   Journal journal_;
-  UnreplicatedAnswers unreplicated_answers_;
   std::vector<RecoveredGeneration> generations_;
   std::map<Incarnation, std::vector<Bytes>> recovered_passes_;
   std::map<Incarnation, Passes> passes_;

@@ -102,7 +102,7 @@ std::uint64_t Journal::submit_items(Urgency urgency) {
     record_failure(fmt::format("delivery log: more than {} bytes are waiting for a sync in {}",
                                journal::kMaxQueuedSize, file_system_.get_path()));
   }
-  if (!has_failed_) return push_batch(urgency);
+  if (!has_failed_ && !is_closed_) return push_batch(urgency);
   open_items_.clear();
   return submitted_position_ = UINT64_MAX;
 }
@@ -118,7 +118,7 @@ void Journal::flush_items() {
   if (queue_.expedite_batches().requires_wake) workers_.sync->wake();
   while (true) {
     workers_.sync->wait_until_idle();
-    if (durable_position_ >= submitted_position_ || has_failed_) return;
+    if (durable_position_ >= submitted_position_ || has_failed_ || is_closed_) return;
     workers_.maintenance->wait_until_idle();  // The sync worker awaits a file.
   }
 }
@@ -126,6 +126,7 @@ void Journal::flush_items() {
 void Journal::close() {
   append_item(journal::CloseItem{});
   flush_items();
+  is_closed_ = true;
 }
 
 void Journal::record_failure(std::string message) {

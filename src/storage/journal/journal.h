@@ -41,7 +41,7 @@ class Journal {
   std::uint64_t submit_items(Urgency urgency);
   // Submits the items, and waits until they are durable or the journal has failed.
   void flush_items();
-  // The same, as the last call of this process. A copy of the directory is then known to be complete.
+  // The same, and later items are discarded. A copy of the directory is then known to be complete.
   void close();
 
   // Never decreases, and stops at a failure.
@@ -88,6 +88,7 @@ class Journal {
   journal::BatchQueue queue_;
   Bytes open_items_;
   std::uint64_t submitted_position_ = 0;
+  bool is_closed_ = false;
 
   // The sync worker's own.
   journal::BatchWriter writer_;

@@ -16,7 +16,7 @@ from . import (
     silent_owner_cases,
     unheard_member_cases,
 )
-from .disk_faults import back_up_log, erase_log, find_active_segment, restore_as_new_files
+from .disk_faults import back_up_log, erase_log, find_active_file, restore_as_new_files
 from .lagging_group import BLOCK_SIZE, CLIENT_OPTIONS, COMMITTED_SIZE, ELECTION_DELAY_S, INPUT, LaggingGroup
 from .program import send_signal, stop_process
 from .relay import CLIENTS
@@ -153,9 +153,11 @@ async def recover_after_refill(group: LaggingGroup) -> None:
 
 def corrupt_commit(group: LaggingGroup, node: str) -> None:
     """Changes one byte of the second block, which the node's checksums reveal."""
-    segment = find_active_segment(group.injectors[node].disk)
-    offset = segment.content.index(INPUT[BLOCK_SIZE:COMMITTED_SIZE])
-    segment.overwrite(offset, bytes([segment.content[offset] ^ 1]))
+    file = find_active_file(group.injectors[node].disk)
+    # Of its two halves, at least one is within a sector.
+    block = INPUT[BLOCK_SIZE:COMMITTED_SIZE]
+    offset = max(file.content.find(half) for half in (block[:32], block[32:64]))
+    file.overwrite(offset, bytes([file.content[offset] ^ 1]))
 
 
 async def recover_with_corrupt_holder(group: LaggingGroup, **restarted: str) -> None:
@@ -345,9 +347,7 @@ CASES = {
         for name, apply_faults in silent_owner_cases.FAULTS.items()
     },
     "returned_owner_one_empty_disk": Case(
-        partial(silent_owner_cases.revive_generation, empty_count=1),
-        node_count=4,
-        starts_with_laggard=False,
+        partial(silent_owner_cases.revive_generation, empty_count=1), node_count=4, starts_with_laggard=False
     ),
     "returned_owner_two_empty_disks": Case(
         partial(silent_owner_cases.revive_generation, empty_count=2),
@@ -370,10 +370,7 @@ CASES = {
     **{name: Case(apply_faults) for name, apply_faults in cutover_cases.RESUME_FAULTS.items()},
     **{
         name: Case(
-            apply_faults,
-            node_count=6,
-            starts_with_laggard=False,
-            completing_accounts=tuple(CLIENT_OPTIONS),
+            apply_faults, node_count=6, starts_with_laggard=False, completing_accounts=tuple(CLIENT_OPTIONS)
         )
         for name, apply_faults in seal_cases.SURVIVABLE_FAULTS.items()
     },
@@ -383,8 +380,7 @@ CASES = {
     },
     **{
         f"sealed_log_{'drained' if is_drained else 'destroyed'}_member": Case(
-            partial(seal_cases.remove_member_of_sealed_log, is_drained=is_drained),
-            node_count=6,
+            partial(seal_cases.remove_member_of_sealed_log, is_drained=is_drained), node_count=6
         )
         for is_drained in (False, True)
     },

@@ -160,9 +160,7 @@ PLANTED_VIOLATIONS = {
         "incomplete on success": edit_stream("alice", "stdout", lambda content: content[:-1]),
         "reply to input that is in no log": lambda record: record.deliveries.clear(),
     },
-    "check_message_boundary": {
-        "partial order": set_fields("deliveries", 4, end=LOGON_SIZE + 150),
-    },
+    "check_message_boundary": {"partial order": set_fields("deliveries", 4, end=LOGON_SIZE + 150)},
     "check_offsets": {
         "success with lost input": lambda record: record.deliveries.pop(2),
         "final too low": set_fields("sessions", 1, stderr=format_offsets(final=100)),
@@ -309,7 +307,7 @@ class ChecksTest(unittest.TestCase):
         self.assertEqual(list_failed_checks("echo", place_bob_on_last_owner), [])
 
     def test_only_damage_excuses_a_failure_after_a_disk_fault(self):
-        damage = 'level=error message="the log is damaged" detail="a segment is missing"\n'
+        damage = 'level=error message="the log is damaged" detail="a chunk is missing"\n'
         self.assertTrue(reports_damage(damage))
         self.assertFalse(reports_damage(damage + "hst: cannot write to stdout\n"))
         self.assertFalse(reports_damage(""))

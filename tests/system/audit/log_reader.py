@@ -68,7 +68,7 @@ class LogReader:
     async def read_log(self, *options: str) -> bytes:
         for _ in range(MAX_READ_COUNT):
             result = await self.cluster.program.run("log", self.cluster.option, "--name", self.node, *options)
-            if "retention removed segments during the read" not in result.stderr:
+            if "were removed during the read" not in result.stderr:
                 break
         if result.exit_status not in ((0, 1) if self.may_be_incomplete(result.stderr) else (0,)):
             self.cluster.report_incident(

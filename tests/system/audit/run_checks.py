@@ -76,13 +76,10 @@ def check_drained_nodes(record: Record) -> Iterator[str]:
 
 
 def check_log_size(record: Record) -> Iterator[str]:
-    """The limit is the retention size and one spare segment, which is a quarter of it.
-
-    A replicated log also keeps its oldest segment until the open generations in it are rewritten or closed.
-    """
-    extra_segment_count = 2 if record.settings.is_replicated else 1
+    """A chunk counts only once it is written, and a floor takes a round trip to the controller."""
+    extra_quarter_count = 2 if record.settings.is_replicated else 1
     largest = max(record.samples, key=lambda sample: sample.log_size, default=None)
-    if largest and largest.log_size > (1 + extra_segment_count / 4) * record.settings.retention_size:
+    if largest and largest.log_size > (1 + extra_quarter_count / 4) * record.settings.retention_size:
         yield f"{largest} exceeds retention_size={record.settings.retention_size}"
     view_size = max((sample.directory_view_size for sample in record.samples), default=0)
     if view_size > MAX_DIRECTORY_VIEW_SIZE:

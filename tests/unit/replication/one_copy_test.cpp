@@ -32,6 +32,29 @@ TEST(OneCopyTest, AnswersUnknownSoonAfterTheLossOfTheDisk) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership, QueryKind::kFence, 1s), kUnknown);
 }
 
+TEST(OneCopyTest, AnswersUnknownAfterTheRestoreOfAnOpenDirectory) {
+  using enum sim::MemoryDisk::RestoreMode;
+  for (const auto mode : {kCopy, kInPlace}) {
+    GroupFixture group({.replica_count = 1});
+    const sim::MemoryDisk::Snapshot snapshot = group.cluster.get_disk(0).take_snapshot();
+    ASSERT_TRUE(group.commit_order());
+    group.cluster.run_for(2s);
+    group.cluster.kill_node(0);
+    group.cluster.get_disk(0).restore_snapshot(snapshot, mode);
+    group.cluster.restart_node(0);
+    EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+  }
+}
+
+TEST(OneCopyTest, CopyOfAClosedDirectoryKeepsItsAnswers) {
+  GroupFixture group({.replica_count = 1});
+  group.cluster.get_log(0).close_storage();
+  group.cluster.kill_node(0);
+  group.cluster.get_disk(0).restore_snapshot(group.cluster.get_disk(0).take_snapshot());
+  group.cluster.restart_node(0);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
 TEST(OneCopyTest, DrainMovesTheLogToAnotherNode) {
   GroupFixture group({.replica_count = 1});
   group.workload.end_ownership(group.ownership, EndRecord::Retention::kState);

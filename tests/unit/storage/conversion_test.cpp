@@ -63,13 +63,12 @@ TEST(ConversionTest, Version1KeepsRecordsAndAnswers) {
   std::vector<Incarnation> logs;
   replay_delivery_log(node.disk, [&](const ReplayedRecord& record) { logs.push_back(record.incarnation); });
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
-    node.restart_storage();
+    node.restart_log();
     const ReplayedText replayed = replay_text(node.disk);
     EXPECT_EQ(replayed.text, "abcdefsecond");
     EXPECT_THAT(replayed.damage, IsEmpty());
     EXPECT_THAT(replayed.uncertain_ends, IsEmpty());
-    EXPECT_EQ(node.group->find_unreplicated_delivery({ConnectionId{7}, Epoch{1}, logs.at(0)}, {}),
-              make_delivered_answer(6));
+    EXPECT_EQ(node.log->find_delivery({ConnectionId{7}, Epoch{1}, logs.at(0)}, {}), make_delivered_answer(6));
   }
 }
 

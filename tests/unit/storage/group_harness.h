@@ -2,6 +2,7 @@
 
 #include "storage/group_storage.h"
 #include "storage/records.h"
+#include "storage/seal_command.h"
 #include "tests/unit/storage/log_harness.h"
 
 namespace hst {

@@ -262,7 +262,7 @@ TEST_F(GroupStorageTest, NodeAdoptsTheDirectoryOfADeliveryLog) {
   commit_each_byte(1, "abcdefghijkl");
   for (int restart_count = 0; restart_count < 2; ++restart_count) {
     restart_storage();
-    EXPECT_EQ(group->find_unreplicated_delivery(make_ownership(1, first), {}), make_delivered_answer(12));
+    EXPECT_EQ(read_text(first), "abcdefghijkl");
     EXPECT_THAT(group->take_recovered_generations(),
                 ElementsAre(testing::Field(&storage::RecoveredGeneration::id,
                                            GenerationId{first, storage::UnrecordedLog::kGeneration})));
