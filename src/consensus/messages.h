@@ -288,7 +288,8 @@ struct ReplicaCountReport {
 using Message =
     std::variant<Heartbeat, Fragment, RepairMessage, SuccessorQuery, SuccessorReply, Append, Acknowledgement,
                  GapReport, Rejection, Poll, PollReply, VoteRequest, Vote, Proposal, Redirect, SealQuery,
-                 SealReply, AccountMessage, SessionQuery, ProposalQuery, ProposalConfirmation, DiskReport, ReplicaCountReport, StatePart, TakeoverQuery, TakeoverReply>;
+                 SealReply, AccountMessage, SessionQuery, ProposalQuery, ProposalConfirmation, DiskReport,
+                 ReplicaCountReport, StatePart, TakeoverQuery, TakeoverReply>;
 
 // Decodes exactly one message. Its views point into `input`, and its Generation, if it has one, is valid.
 std::optional<Message> decode_message(ByteView input);

@@ -19,7 +19,10 @@ void LogRegistry::recover_logs() {
       is_used = context_.disk_epoch.recover_epoch(recovered);
     } else if (recovered.id.number == DiskWitness::kStorageGeneration) {
       is_used = context_.consensus.disk_witness.recover_positions(recovered);
-    } else if (recovered.id.number != storage::UnrecordedLog::kGeneration) {
+    } else if (recovered.id.number == storage::UnrecordedLog::kGeneration) {
+      // A member reports its own copy, which has preceded this one.
+      is_used = !generations.contains(recovered.id.log) && context_.records.import_unrecorded_log(recovered);
+    } else {
       generations[recovered.id.log].push_back(std::move(recovered));
       continue;
     }
@@ -61,7 +64,6 @@ void LogRegistry::apply_record(const LogRecord& record) {
   const LogRecordMember* member = record.find_member(context_.config.node_name);
   const bool is_needed = member != nullptr && record.state != LogState::kFinished;
   missing_logs_.remove_log(record.log);
-  if (record.end_index > 0 && !is_needed) context_.storage.mark_sealed(record.log, record.end_index);
   if (HeldLog* log = find_log(record.log)) {
     log->get_record_writer().handle_record_change();
     if (record.state == LogState::kFinished ||

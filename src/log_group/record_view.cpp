@@ -2,6 +2,7 @@
 
 #include "consensus/encoding.h"
 #include "log_group/tombstone.h"
+#include "storage/unrecorded_log.h"
 
 namespace hst::replication {
 namespace {
@@ -60,6 +61,34 @@ bool RecordView::import_tombstone(const storage::RecoveredGeneration& recovered)
   return true;
 }
 
+bool RecordView::import_unrecorded_log(const storage::RecoveredGeneration& recovered) {
+  const auto decoded = decode_tagged<std::variant<storage::UnrecordedLog>>(recovered.state);
+  if (!decoded) return false;
+  const auto& facts = std::get<storage::UnrecordedLog>(*decoded);
+  const std::string& node_name = storage_.get_node_name();
+  const std::string& owner_name = facts.holder_names.empty() ? node_name : facts.holder_names.front();
+  // Only a member can tell whether a sealed log is finished.
+  const LogState ended_state = facts.is_unreplicated ? LogState::kFinished : LogState::kSealed;
+  LogRecord record{.log = recovered.id.log,
+                   .members = {{.name = owner_name, .is_voter = false}},
+                   .listed_names = {node_name},
+                   .state = facts.end_index > 0 ? ended_state : LogState::kOpen,
+                   .end_index = facts.end_index,
+                   .end_position = facts.end_position,
+                   .may_lack_entries = facts.may_lack_entries};
+  unrecorded_logs_[record.log] = std::move(record);
+  are_unrecorded_logs_submitted_ = false;
+  return true;
+}
+
+void RecordView::release_if_recorded(Incarnation log) {
+  const auto entry = unrecorded_logs_.find(log);
+  const LogRecord* saved = entry == unrecorded_logs_.end() ? nullptr : store_.find_log(log);
+  if (saved == nullptr || LogRecord{*saved}.merge_record(entry->second)) return;
+  storage_.release_generation({log, storage::UnrecordedLog::kGeneration});
+  unrecorded_logs_.erase(entry);
+}
+
 const LogRecord* RecordView::find_log(Incarnation log) const {
   const auto entry = imports_.find(log);
   return entry == imports_.end() ? store_.find_log(log) : &entry->second.record;
@@ -71,7 +100,14 @@ std::vector<Incarnation> RecordView::take_changed_logs() {
     store_.submit_log(imports_.at(log).record);
     logs.push_back(log);
   }
+  if (!std::exchange(are_unrecorded_logs_submitted_, true)) {
+    for (const auto& [log, record] : std::map(unrecorded_logs_)) {
+      store_.submit_log(record);
+      release_if_recorded(log);
+    }
+  }
   for (const Incarnation log : logs) {
+    release_if_recorded(log);
     const auto entry = imports_.find(log);
     const LogRecord* saved = entry == imports_.end() ? nullptr : store_.find_log(log);
     if (saved == nullptr) continue;

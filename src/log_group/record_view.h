@@ -28,11 +28,16 @@ class RecordView {
 
   // Returns whether `recovered` is a tombstone. It counts as a record until the controller's includes it.
   bool import_tombstone(const storage::RecoveredGeneration& recovered);
+  // Returns whether `recovered` is an UnrecordedLog. It is reported with the lowest rank, and does not count
+  // as a record meanwhile.
+  bool import_unrecorded_log(const storage::RecoveredGeneration& recovered);
 
   // As in LogRecordStore.
   const LogRecord* find_log(Incarnation log) const;
   std::vector<Incarnation> take_changed_logs();
-  bool has_changed_logs() const { return !unreported_logs_.empty() || store_.has_changed_logs(); }
+  bool has_changed_logs() const {
+    return !unreported_logs_.empty() || !are_unrecorded_logs_submitted_ || store_.has_changed_logs();
+  }
   LogRecordStore& get_store() const { return store_; }
   // The same, or else the controller's answer to a recent lookup.
   const LogRecord* find_known_log(Incarnation log) const;
@@ -45,9 +50,13 @@ class RecordView {
     storage::GenerationId stored_id;
   };
 
+  void release_if_recorded(Incarnation log);
+
   LogRecordStore& store_;
   storage::GroupStorage& storage_;
   std::map<Incarnation, Import> imports_;
+  std::map<Incarnation, LogRecord> unrecorded_logs_;
+  bool are_unrecorded_logs_submitted_ = true;
   std::vector<Incarnation> unreported_logs_;  // The imports before the first take_changed_logs().
   mutable std::map<Incarnation, LogGroup> groups_;
 };
