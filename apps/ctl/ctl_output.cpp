@@ -100,12 +100,15 @@ void add_failure_domains(Output& output, const std::vector<ReplicationStatus>& s
 
 void add_lost_ranges(Output& output, const std::vector<ReplicationStatus>& statuses) {
   std::set<LogRange> ranges;
-  for (const ReplicationStatus& status : statuses) ranges.insert(status.lost_ranges.begin(), status.lost_ranges.end());
+  for (const ReplicationStatus& status : statuses)
+    ranges.insert(status.lost_ranges.begin(), status.lost_ranges.end());
   output.json["lost_ranges"] = Json::array();
   for (const LogRange& range : ranges) {
     const std::string log = fmt::format("{:016x}", range.log.get_value());
-    output.json["lost_ranges"].push_back({{"log", log}, {"begin_index", range.begin_index}, {"end_index", range.end_index}});
-    output.text += fmt::format("lost: no node has the entries {} to {} of the log {}\n", range.begin_index, range.end_index - 1, log);
+    output.json["lost_ranges"].push_back(
+        {{"log", log}, {"begin_index", range.begin_index}, {"end_index", range.end_index}});
+    output.text += fmt::format("lost: no node has the entries {} to {} of the log {}\n", range.begin_index,
+                               range.end_index - 1, log);
   }
 }
 

@@ -70,6 +70,8 @@ struct HolderReport {
   // Those parts of them that its log groups will still write, so that they are not lost.
   std::vector<LogRange> unwritten_ranges;
   std::vector<UnrecordedSpan> unrecorded_spans;
+  // Floors on its disk that are above their records, as after a conversion. Each range starts at zero.
+  std::vector<LogRange> expired_ranges;
   bool is_disk_failed = false;
   SystemTime time;  // The node's clock.
   // The node's settings. The controller uses the highest values in the cluster.

@@ -179,7 +179,10 @@ class SpanPlanner {
           filter_nodes(confirmed_nodes, [&](const HolderNode& other) { return &other != node; });
       const bool is_surplus = others.size() >= policy_.replica_count && count_missing_copies(others) == 0;
       SpanRole& role = record_.roles[node->name];
-      if (is_surplus && !is_owner(*node)) {
+      // While a drained node is a member, its copy may be the only one outside a failure domain.
+      const bool is_spread =
+          count_in_domain(others, node->domain) > 0 || count_domains(others) >= policy_.replica_count;
+      if (is_surplus && is_spread && !is_owner(*node)) {
         role = SpanRole::kFormerHolder;
         confirmed_nodes = others;
       } else if (role == SpanRole::kHolder && !node->is_staying() && (is_surplus || is_replaced(*node))) {

@@ -69,7 +69,8 @@ void SpanKeeper::handle_report(const std::string& node_name, HolderReport report
     }
   }
   marked_spans_.merge(std::exchange(unreported_spans_[node_name], {}));
-  if (!node.report.unrecorded_spans.empty()) recording_names_.insert(node_name);
+  if (!node.report.unrecorded_spans.empty() || !node.report.expired_ranges.empty())
+    recording_names_.insert(node_name);
   grown_names_.insert(node_name);
   const auto get_settings = [](const HolderReport& source) {
     return std::tie(source.replica_count, source.repair_delay, source.retention_age);
@@ -198,6 +199,12 @@ void SpanKeeper::record_spans(TimePoint now) {
   const std::optional<SystemTime> time = clock_.get_late_time(now);
   while (time && !recording_names_.empty() && changes_.size() < kMaxStepSpanCount) {
     const HolderNode& node = table_.get_node(recording_names_.extract(recording_names_.begin()).value());
+    for (const LogRange& range : node.report.expired_ranges) {
+      FloorRecord floor = table_.get_floor(range.log);
+      const bool is_raised =
+          std::exchange(floor.index, std::max(floor.index, range.end_index)) < range.end_index;
+      if (floor.reader_names.insert(node.name).second || is_raised) write_floor(std::move(floor));
+    }
     for (const UnrecordedSpan& unrecorded : node.report.unrecorded_spans) {
       RecordingPlan plan = plan_recording(table_, node.name, unrecorded, *time);
       for (SpanRecord& span : plan.spans) write_span(std::move(span), now);

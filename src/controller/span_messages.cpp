@@ -29,11 +29,12 @@ static void from_json(const Json& value, UnrecordedSpan& span) {
 }
 
 void to_json(Json& value, const HolderReport& report) {
-  value = {{"version_number", report.version_number},       {"missing_ranges", report.missing_ranges},
-           {"unwritten_ranges", report.unwritten_ranges},   {"unrecorded_spans", report.unrecorded_spans},
-           {"is_disk_failed", report.is_disk_failed},       {"time", report.time.time_since_epoch().count()},
-           {"replica_count", report.replica_count},         {"repair_delay", report.repair_delay.count()},
-           {"retention_age", report.retention_age.count()}, {"max_held_size", report.max_held_size}};
+  value = {{"version_number", report.version_number},        {"missing_ranges", report.missing_ranges},
+           {"unwritten_ranges", report.unwritten_ranges},    {"unrecorded_spans", report.unrecorded_spans},
+           {"expired_ranges", report.expired_ranges},        {"is_disk_failed", report.is_disk_failed},
+           {"time", report.time.time_since_epoch().count()}, {"replica_count", report.replica_count},
+           {"repair_delay", report.repair_delay.count()},    {"retention_age", report.retention_age.count()},
+           {"max_held_size", report.max_held_size}};
 }
 
 void from_json(const Json& value, HolderReport& report) {
@@ -41,6 +42,7 @@ void from_json(const Json& value, HolderReport& report) {
             .missing_ranges = value.at("missing_ranges"),
             .unwritten_ranges = value.at("unwritten_ranges"),
             .unrecorded_spans = value.at("unrecorded_spans"),
+            .expired_ranges = value.at("expired_ranges"),
             .is_disk_failed = value.at("is_disk_failed"),
             .time = SystemTime{read_duration(value.at("time"))},
             .replica_count = value.at("replica_count"),

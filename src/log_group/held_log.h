@@ -147,7 +147,7 @@ class HeldLog {
   StateSender state_sender_;
   std::uint64_t skipped_generation_ = 0;
   const std::uint64_t recovered_index_;  // The end of the decided entries on the disk at the start, or zero.
-  std::uint64_t chunk_generation_ = 0;  // The last one that GroupContext::generation_callback has got.
+  std::uint64_t chunk_generation_ = 0;   // The last one that GroupContext::generation_callback has got.
   std::uint64_t reported_index_ = 0;     // The synced end index at the last DiskReport.
   OwnerMonitor owner_monitor_;
   std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.

@@ -38,6 +38,7 @@ ChunkKeeper::ChunkKeeper(ChunkKeeperConfig config, LogFileSystem& file_system, C
   for (const ChunkCatalog* catalog : {&store_.get_catalog(), &store_.get_damaged_catalog()}) {
     for (const Incarnation log : catalog->list_logs()) marked_logs_.insert(log);
   }
+  for (const auto& [log, index] : store_.get_floors()) marked_logs_.insert(log);
   store_.set_listener([this](const ChunkEvent& event) { events_.push_back(event); });
 }
 
@@ -93,7 +94,6 @@ void ChunkKeeper::apply_update(const SpanUpdate& update) {
   }
   for (const Incarnation log : logs) {
     HeldSpans& spans = spans_.at(log);
-    spans.floor = std::max(spans.floor, store_.get_floor(log));
     spans.index_records(config_.node_name);
     if (spans.fetched_indexes.empty()) {
       holder_logs_.erase(log);
@@ -137,6 +137,7 @@ void ChunkKeeper::examine_log(Incarnation log, TimePoint now) {
   LogReport report{
       .missing_indexes = subtract_indexes(spans.kept_indexes, store_.get_catalog().get_indexes(log)),
       .unrecorded_spans = list_unrecorded_spans(log, spans)};
+  if (store_.get_floor(log) > spans.floor) report.unrecorded_floor = store_.get_floor(log);
   report.awaited_indexes = intersect_indexes(report.missing_indexes, spans.fetched_indexes);
 
   const std::optional<ChunkHost::OpenGeneration> open = host_.find_open_generation(log);
@@ -144,6 +145,7 @@ void ChunkKeeper::examine_log(Incarnation log, TimePoint now) {
   report.unwritten_indexes = report.missing_indexes;
   report.unwritten_indexes.erase({0, write_index});
   IndexSet fetched_indexes = host_.is_disk_failed() ? IndexSet{} : report.awaited_indexes;
+  fetched_indexes.erase({0, report.unrecorded_floor});
   if (const auto entry = written_logs_.find(log); entry != written_logs_.end()) {
     WrittenLog& written = entry->second;
     if (now >= written.next_fetch_time && !report.unwritten_indexes.empty()) {
@@ -169,7 +171,8 @@ void ChunkKeeper::examine_log(Incarnation log, TimePoint now) {
 
   // The progress of a copy waits for the next tick.
   const auto previous = log_reports_.find(log);
-  const bool is_empty = report.missing_indexes.empty() && report.unrecorded_spans.empty();
+  const bool is_empty =
+      report.missing_indexes.empty() && report.unrecorded_spans.empty() && report.unrecorded_floor == 0;
   is_report_due_ |= previous == log_reports_.end()
                         ? !is_empty
                         : is_empty || previous->second.unrecorded_spans != report.unrecorded_spans;
@@ -276,6 +279,9 @@ HolderReport ChunkKeeper::make_report() const {
   for (const auto& [log, log_report] : log_reports_) {
     append_ranges(report.missing_ranges, log, log_report.missing_indexes);
     append_ranges(report.unwritten_ranges, log, log_report.unwritten_indexes);
+    if (log_report.unrecorded_floor > 0 &&
+        report.expired_ranges.size() < HolderReport::kMaxUnrecordedSpanCount)
+      report.expired_ranges.push_back({log, 0, log_report.unrecorded_floor});
     for (const UnrecordedSpan& span : log_report.unrecorded_spans) {
       if (report.unrecorded_spans.size() < HolderReport::kMaxUnrecordedSpanCount)
         report.unrecorded_spans.push_back(span);

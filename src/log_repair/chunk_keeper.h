@@ -72,6 +72,7 @@ class ChunkKeeper {
     IndexSet awaited_indexes;  // Those of them that this node should fetch or write.
     IndexSet unwritten_indexes;
     std::vector<UnrecordedSpan> unrecorded_spans;
+    std::uint64_t unrecorded_floor = 0;
   };
   // A log that this process has written chunks of, and may still.
   struct WrittenLog {

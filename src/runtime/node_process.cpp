@@ -7,6 +7,7 @@
 #include <algorithm>
 
 #include "hst/cluster_credentials.h"
+#include "hst/log_space.h"
 #include "hst/xdp_socket.h"
 #include "migration/directory_import.h"
 #include "runtime/debug_files.h"
@@ -66,8 +67,13 @@ NodeProcess::NodeProcess(const NodeOptions& options, NodeConfiguration& configur
 
 DirectoryWatcher::Config NodeProcess::make_watcher_config() {
   // The view of another cluster must reach no controller.
-  if (cluster_.settings.is_log_enabled)
+  if (std::error_code error; cluster_.settings.is_log_enabled && is_directory(self_.log_directory, error)) {
     verify_log_owner(*make_posix_file_system(self_.log_directory), self_, configuration_.status_secret);
+    const NodeSettings& settings = cluster_.settings;
+    free_log_space(*make_posix_file_system(self_.log_directory, options_.log_archive_directory),
+                   {.retention_size = settings.log_retention_size, .retention_age = settings.log_retention},
+                   settings.replica_count > 1 && cluster_.nodes.size() > 1);
+  }
   return {.credentials = credentials_.tls,
           .node = &self_,
           .read_released_directory = [this] { return import_node_view(cluster_, self_); },

@@ -10,6 +10,11 @@ std::optional<ChunkInfo> find_first_chunk(const ChunkCatalog& catalog, Incarnati
 
 }  // namespace
 
+bool lacks_start_space(const LogFileSystem& file_system) {
+  constexpr std::uint64_t kMinStartSpace = 1 << 20;  // The first files of the journal, and small files.
+  return !file_system.has_archive() && file_system.get_available_size() < kMinStartSpace;
+}
+
 void expire_due_chunks(ChunkStore& chunks, const DeliveryLogConfig& config, const ExpiryInput& input) {
   const ChunkCatalog& catalog = chunks.get_catalog();
   const auto is_oversized = [&] {
@@ -17,6 +22,9 @@ void expire_due_chunks(ChunkStore& chunks, const DeliveryLogConfig& config, cons
            config.retention_size;
   };
   if (config.retention_age == Duration::max() && !is_oversized()) return;
+  const auto expire_chunk = [&](const ChunkInfo& chunk) {
+    input.sets_floors ? chunks.set_floor(chunk.log, chunk.range.end) : chunks.remove_chunk(chunk);
+  };
   const auto get_rank = [&](const ChunkInfo& chunk) {
     const DiskHistory::Process* process = input.history.find_process(chunk.log);
     return std::pair(process == nullptr ? -1 : process - input.history.get_processes().data(),
@@ -25,7 +33,7 @@ void expire_due_chunks(ChunkStore& chunks, const DeliveryLogConfig& config, cons
   for (const Incarnation log : catalog.list_logs()) {
     for (std::optional<ChunkInfo> chunk;
          (chunk = find_first_chunk(catalog, log)) && input.now - chunk->max_time >= config.retention_age;)
-      chunks.set_floor(log, chunk->range.end);
+      expire_chunk(*chunk);
   }
   while (is_oversized()) {
     std::optional<ChunkInfo> oldest;
@@ -34,7 +42,7 @@ void expire_due_chunks(ChunkStore& chunks, const DeliveryLogConfig& config, cons
       if (chunk && (!oldest || get_rank(*chunk) < get_rank(*oldest))) oldest = chunk;
     }
     if (!oldest) return;
-    chunks.set_floor(oldest->log, oldest->range.end);
+    expire_chunk(*oldest);
   }
 }
 

@@ -13,9 +13,6 @@ namespace hst::storage {
 namespace {
 
 constexpr std::uint8_t kPassPartEntryKind = 255;
-// The first files of the journal, and small files.
-constexpr std::uint64_t kMinStartSpace = 1 << 20;
-
 // An invalid setting must not create the directory.
 std::unique_ptr<LogFile> lock_directory(LogFileSystem& file_system, const DeliveryLogConfig& config) {
   validate_storage_config(config);
@@ -75,8 +72,8 @@ RecoveredJournal GroupStorage::recover_directory(const DeliveryLogConfig& config
 
 // It precedes the journal's start, which needs free space and removes damaged files.
 const RecoveredJournal& GroupStorage::prepare_chunks(const DeliveryLogConfig& config) {
-  // Lowering the retention settings thus lets a node start on a full disk. An archive is on the same disk.
-  if (!file_system_.has_archive() && file_system_.get_available_size() < kMinStartSpace) {
+  // A node calls free_log_space() instead, because only the controller may raise its floors.
+  if (node_name_.empty() && lacks_start_space(file_system_)) {
     std::uint64_t journal_size = 0;
     for (const RecoveredJournal::File& file : recovered_.files) journal_size += file.size;
     expire_due_chunks(chunks_, config, {recovered_.history, journal_size, get_time()});

@@ -68,6 +68,7 @@ class ChunkStore {
   // and move to the archive if there is one. A floor is durable, and never decreases.
   void set_floor(Incarnation log, std::uint64_t index);
   std::uint64_t get_floor(Incarnation log) const;
+  const std::map<Incarnation, std::uint64_t>& get_floors() const { return files_.floors; }
 
   // --- Reading ---
 

@@ -145,6 +145,17 @@ TEST_F(RetentionTest, EntriesExpireAlthoughAllDisksAreReplacedWithinEachRetentio
   expect_expiry_at_retention_age(write_time);
 }
 
+TEST_F(RetentionTest, FloorOfAConvertedDirectoryAppliesToAllHolders) {
+  start_cluster();
+  cluster->kill_node('b');
+  cluster->get_node('b').disk.create_file(format_floor_name(storage::LogFloor{kLog, kRange.end_index}));
+  cluster->start_node('b');
+  cluster->run_for(1s);
+  EXPECT_EQ(list_holders(), "");
+  EXPECT_EQ(list_reporters(), "");
+  EXPECT_EQ(cluster->get_node('c').store->get_floor(kLog), kRange.end_index);
+}
+
 TEST_F(RetentionTest, NothingExpiresWithoutAController) {
   start_cluster(make_config());
   cluster->get_control_plane().kill_controller();

@@ -10,13 +10,13 @@ TEST(CopyStatusTest, ClosedGenerationCountsAsUnderReplicatedBeforeItsHoldersNoti
   group.cluster.restart_node(0);
   group.cluster.run_for(1min);
   ASSERT_TRUE(group.wait_for_full_replication());
-  ReplicationStatus status = group.cluster.get_log(1).get_status();
-  status.members.resize(1);  // As if the two nodes shared no group any more.
-  EXPECT_EQ(count_under_replicated_logs({status, group.cluster.get_log(2).get_status()}), 0U);
-
-  const ReplicationStatus restarted_status{.log = Incarnation{1},
-                                           .members = {{.name = "2", .incarnation = Incarnation{1}}}};
-  EXPECT_EQ(count_under_replicated_logs({status, restarted_status}), 1U);
+  group.restart_with_empty_disk(2);
+  group.cluster.set_node_isolated(2, true);
+  ASSERT_TRUE(group.cluster.run_until([&] { return group.cluster.get_process(2).is_running(); }));
+  group.cluster.run_for(1us);
+  EXPECT_EQ(std::ranges::count(group.cluster.get_log(2).get_status().under_replicated_logs,
+                               group.ownership.incarnation),
+            1);
 }
 
 TEST(CopyStatusTest, ReturnedMemberCountsOnlyAfterItHasSyncedWhatItMissed) {
