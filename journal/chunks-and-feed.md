@@ -1,0 +1,69 @@
+# Chunks, and the feed on the controller's records
+
+[journal-and-chunks.md](journal-and-chunks.md) proposed the format, and [chunks.md](../docs/internals/chunks.md) describes what was built. This entry has the differences, and the feed's design.
+
+## Problems
+
+| Problem | Evidence |
+|---|---|
+| Each share made the nodes decode the whole log, on their event loops | 2.5, 7.1 and 19 us of node CPU time per order with 1, 4 and 16 shares |
+| A cursor grew by 17 bytes with each start of a node, and every round listed every log | 500 earlier starts cost a consumer 19 times the CPU time |
+| Completeness was inferred from the groups that could have formed | Six rows of exceptions in the manual, and six known issues |
+| A log that never had an entry, and then lost its disk, blocked a consumer for good | The consumer had taken its existence from one inventory |
+
+## Chunks: what differs from the proposal
+
+| Proposal | Built | Why |
+|---|---|---|
+| A worker appends to a partial file | The open chunk is in memory, and is written once | The feed needs it in memory anyway, in the stored form, so it is encoded once for all consumers. Writing and installing a fetched file are then one path. It costs up to 8 MiB for each held log |
+| A directory for each log, and a footer | One directory, and a name with all fields | A week of a gateway is 130,000 files. Two reads of each at a start would take tens of seconds (calculated) |
+| The span's first index in the header | Nothing about spans | A span became a plain index range. My first version had *fragments* for members that skip entries; with overlapping chunks allowed, those are ordinary chunks |
+| 16 bits of the account's hash before each record | The share hashes the name | 16 bits serve only share counts that divide 65,536, and cost 2 bytes. See below |
+| Blocks of 256 KiB | 64 KiB | A read starts at a block, and a damaged block loses less |
+| A damaged chunk is dropped | Its other blocks stay readable | With one copy, 64 KiB of damage must not lose 8 MiB |
+| The term of each entry | Only its unconfirmed bit | No reader needs it |
+
+Records keep the journal's encoding. An own encoding would save about 5 of 180 bytes, but each new record type would need a second codec. So an order of 145 bytes with its account's name takes 180 bytes, and 541 on three nodes.
+**Chunks cannot close the gap to 1,800 bytes:** they would have to be smaller than the order. Compression could, but two versions of a library need not give equal bytes, so the hash would have to cover the uncompressed blocks.
+
+A microbenchmark on one core, with 60 orders in each entry and the file in memory:
+
+| ns per order | Add to a chunk, on the loop | Select for 1 share | For 16 shares together |
+|---|---|---|---|
+| First version | 373 | 219 | 1,861 |
+| `read_varint()` without stores in its loop, and blocks allocated once | 209 | 187 | 1,566 |
+
+A share thus passes another account's order in about 90 ns: it verifies the block, decodes five integers and hashes the name. A hash prefix could save about half of that, which is 0.7 us for 16 shares. Most of the earlier cost was
+copying and decoding replies and state. Selection from a file runs on the read worker, so the loop only encrypts and sends.
+
+## A cursor without finished logs
+
+The cursor must say "I have read all of these" in constant space, and a wrong answer is a silent loss or a repeated order.
+
+| Option | Verdict |
+|---|---|
+| The version of the consumer's view | A record's version changes when a merge rewrites it, and the log would be read again |
+| A start number for each node | It grows with the nodes, and an old disk rolls it back |
+| The start time | Safety would depend on clocks |
+| A serial from the controller | A store that was rolled back repeats serials, and the new log would be skipped silently |
+| **That serial, and the sum of the hashes of the finished logs that it covers** | Built. A repeated serial is harmless while its log is open. If that log also finishes while the consumer is down, the sums differ and the consumer blocks |
+
+## What the records replaced
+
+`group_topology`, the drain reports between nodes, the confirmed histories, the member lists in inventories, the announcement of a last record, the probe for an unread seal and the message extensions are gone. Inventories remain, but only say who can serve
+an index now. The consumer does not read `spans/`: a week is 225,000 records, and the open span has none.
+
+The ordering by offsets and the rules for skipped logs stay. Links still expire, and converted logs with one copy have none.
+
+**Consumers of earlier releases are refused.** They would infer completeness from reports that no longer exist.
+
+## Wrong guesses
+
+- I first let a new log be read before the cursor's sum had matched. A log that is registered again after a rollback gets a new serial, so it would have been read twice.
+- With one copy I expected a verified term to suffice. But it tolerates one absent domain, and that node is the only witness of its logs.
+
+## Open
+
+- **A consumer's start still reads every `logs/` and `floors/` record,** about 300 bytes each, and keeps them. A running consumer pays nothing for them. At 640 nodes and 500 starts of each that is 100 MB (calculated).
+  The controller could omit the finished logs up to the cursor's serial, except those that it names, and send their sum instead.
+- A consumer whose last retained holder of a range is only unreachable skips that range for good with `skip_missing_records`, if another node holds a later part of the log. `spans/` could tell lost from unreachable.
