@@ -327,7 +327,9 @@ class PosixFileSystem final : public LogFileSystem {
 
   std::uint64_t get_available_size() const override {
     struct statvfs status{};
-    if (::fstatvfs(get_directory().get_descriptor(), &status) != 0) throw_storage_error("stat", path_);
+    const int result =
+        directory_ ? ::fstatvfs(directory_->get_descriptor(), &status) : ::statvfs(path_.c_str(), &status);
+    if (result != 0) throw_storage_error("stat", path_);
     return std::uint64_t{status.f_bavail} * status.f_frsize;
   }
 
