@@ -38,6 +38,10 @@ ReplicatedLogConfig validate_config(ReplicatedLogConfig config) {
   require(config.span_records != nullptr, "span_records is null");
   require(config.entry_cache_size > 0, "entry_cache_size must be positive");
   require(config.log_records != nullptr, "log_records is null");
+  // The journal keeps up to twice that for each log, and counts against retention_size.
+  constexpr std::uint64_t kMinRetentionToCacheRatio = 16;
+  config.entry_cache_size =
+      std::min(config.entry_cache_size, config.storage.retention_size / kMinRetentionToCacheRatio + 1);
   return config;
 }
 

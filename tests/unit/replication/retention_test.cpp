@@ -1,6 +1,4 @@
-// retention_size on a node whose first segment has entries of an open generation.
-#include <gtest/gtest-spi.h>
-
+// retention_size on a node whose oldest journal file has entries of an open generation.
 #include "group_fixture.h"
 
 namespace hst::replication_test {
@@ -10,7 +8,7 @@ namespace {
 struct BlockedRetentionFixture : GroupFixture {
   static constexpr std::uint64_t kSegmentSize = 64 << 10;
   static constexpr std::uint64_t kRetentionSize = 8 * kSegmentSize;
-  // With the spare, and the segment whose start makes the first one due.
+  // With the journal's next file, and the span that makes the oldest one due.
   static constexpr std::uint64_t kMaxSize = kRetentionSize + 2 * kSegmentSize;
 
   BlockedRetentionFixture()
@@ -31,27 +29,20 @@ struct BlockedRetentionFixture : GroupFixture {
     EXPECT_TRUE(workload.is_acknowledged(ownership));
   }
 
-  // Without the chunks, whose retention is the controller's.
   std::uint64_t get_directory_size() {
     std::uint64_t size = 0;
-    for (const auto& [name, image] : cluster.get_disk(0).take_snapshot())
-      size += name.starts_with("chunk-") ? 0 : image.bytes.size();
+    for (const auto& [name, image] : cluster.get_disk(0).take_snapshot()) size += image.bytes.size();
     return size;
   }
 };
 
-TEST(BlockedRetentionTest, OwnerRewritesAGenerationThatItCannotClose) {
+TEST(BlockedRetentionTest, CommitsStayWithinRetentionSizeWhileAnotherLogHasNoQuorum) {
   BlockedRetentionFixture group;
-  group.commit_orders(5s);
-  group.cluster.run_for(2s);
-  EXPECT_LE(group.get_directory_size(), group.kMaxSize);
-}
-
-// It shows an open defect, and fails once that is fixed.
-TEST(ExpectedFailureTest, CommitsStayWithinRetentionSizeWhileAnOpenGenerationBlocksExpiry) {
-  BlockedRetentionFixture group;
-  group.commit_orders(1500ms);
-  EXPECT_NONFATAL_FAILURE(EXPECT_LE(group.get_directory_size(), group.kMaxSize), "get_directory_size");
+  for (int step = 0; step < 500; ++step) {
+    group.commit_orders(10ms);
+    ASSERT_LE(group.get_directory_size(), group.kMaxSize) << step;
+  }
+  EXPECT_GE(group.get_directory_size(), group.kRetentionSize * 3 / 4);
 }
 
 }  // namespace
