@@ -27,7 +27,7 @@ struct HolderNode {
   std::uint64_t spans_size = 0;
 
   bool is_available() const { return is_connected && !report.is_disk_failed; }
-  bool is_staying() const { return state == MemberState::kServing || state == MemberState::kMaintenance; }
+  bool is_staying() const { return state != MemberState::kDraining && state != MemberState::kRemoved; }
   // The parts of `range` that the last report has called missing.
   std::vector<LogRange> list_missing_ranges(const LogRange& range) const;
   // Whether the node has reported on `span` in its present subscription.

@@ -131,7 +131,10 @@ void ChunkKeeper::examine_log(Incarnation log, TimePoint now) {
   static const HeldSpans no_spans;
   const HeldSpans& spans = spans_.contains(log) ? spans_.at(log) : no_spans;
   if (!unsaved_logs_.contains(log)) {
-    store_.set_floor(log, spans.floor);
+    // Without retention, chunks below an unchanged floor are from an archive, and may be the only copies.
+    const bool has_retention =
+        config_.retention_age != Duration::max() || config_.retention_size != UINT64_MAX;
+    if (has_retention || spans.floor > store_.get_floor(log)) store_.set_floor(log, spans.floor);
     remove_released_chunks(log, spans);
   }
   LogReport report{
@@ -189,7 +192,8 @@ void ChunkKeeper::remove_released_chunks(Incarnation log, const HeldSpans& spans
   for (const auto& range : released_indexes) {
     for (const ChunkCatalog* catalog : {&store_.get_catalog(), &store_.get_damaged_catalog()}) {
       for (const ChunkInfo& chunk : catalog->list_chunks(log, {range.begin, range.end})) {
-        if (range.contains_range({chunk.range.begin, chunk.range.end})) store_.remove_chunk(chunk);
+        if (chunk.range.end > spans.floor && range.contains_range({chunk.range.begin, chunk.range.end}))
+          store_.remove_chunk(chunk);
       }
     }
   }

@@ -35,7 +35,6 @@ ChunkStore::ChunkStore(LogFileSystem& file_system, ChunkLimits limits,
       files_(recover_chunk_files(file_system)),
       file_worker_(file_system, files_, [this](const ChunkEvent& event) { post_event(event); }),
       read_worker_(file_system.create_background_worker([this] { return run_reads(); })) {
-  for (const auto& [log, index] : files_.floors) expire_chunks(log);
   for (const ChunkCatalog* catalog : {&files_.intact, &files_.damaged}) {
     for (const Incarnation log : catalog->list_logs()) mark_changed(log);
   }
@@ -194,7 +193,8 @@ void ChunkStore::remove_chunk(const ChunkInfo& chunk) {
 }
 
 void ChunkStore::set_floor(Incarnation log, std::uint64_t index) {
-  if (index <= get_floor(log)) return;
+  // A crash may have interrupted an earlier call.
+  if (index <= get_floor(log)) return expire_chunks(log);
   files_.floors[log] = index;
   file_worker_.submit_request({Action::kSaveFloor, {.log = log, .range = {0, index}}});
   expire_chunks(log);

@@ -1,6 +1,7 @@
-"""What retention removes when a node starts."""
+"""What retention removes and keeps."""
 
 import contextlib
+import random
 import shutil
 import signal
 import time
@@ -31,47 +32,65 @@ def write_closed_logs(cluster: Cluster, segment_size: str, data_size: int) -> Pa
 def test_lower_retention_frees_space_before_first_write(cluster: Cluster) -> None:
     directory = write_closed_logs(cluster, segment_size="64KiB", data_size=1 << 20)
     cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
-    first_segment = min(directory.glob("*.segment"))
-    (directory / "preparing").unlink(missing_ok=True)
+    first_chunk = max(directory.glob("chunk-*"), key=lambda path: path.stat().st_size)
     with contextlib.suppress(OSError):
         (directory / "filler").write_bytes(bytes(32 << 20))
-    require_value(cluster.start_node("gateway-0").wait_for_exit() == 1, "the node starts on a full disk")
+    require_value(
+        cluster.start_node("gateway-0").wait_for_exit() == 1,
+        "the node starts on a full disk",
+    )
     time.sleep(2)
     cluster.settings["log_retention"] = "1s"
     cluster.write_files()
     node = cluster.start_node("gateway-0")
-    wait_until(lambda: node.has_exited() or not first_segment.exists())
-    assert not first_segment.exists() and wait_until(lambda: cluster.is_ready("gateway-0")), node.errors
+    wait_until(lambda: node.has_exited() or not first_chunk.exists())
+    assert not first_chunk.exists() and wait_until(
+        lambda: cluster.is_ready("gateway-0")
+    ), node.errors
 
 
 @register_case
-def test_start_frees_space_without_room_for_full_segments(cluster: Cluster) -> None:
-    # A start keeps the open generation of a sealed log, so the seals must follow the first three segments.
+def test_start_frees_space_without_a_controller(cluster: Cluster) -> None:
     directory = write_closed_logs(cluster, segment_size="1MiB", data_size=2 << 20)
     cluster.stop_nodes(cluster.names)
-    segments = sorted(directory.glob("*.segment"))[:3]
-    (directory / "preparing").unlink(missing_ok=True)
-    (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - (800 << 10)))
+    cluster.stop_controllers()
+    chunks = list(directory.glob("chunk-*"))
+    require_value(len(chunks) >= 3, "the node has too few chunks")
+    (directory / "filler").write_bytes(
+        bytes(shutil.disk_usage(directory).free - (800 << 10))
+    )
     time.sleep(2)
     cluster.settings["log_retention"] = "1s"
     cluster.write_files()
-    node = cluster.start_node("gateway-0")
-    # The other holders are down, so only the start can remove a segment with entries.
-    assert wait_until(lambda: not any(path.exists() for path in segments)), node.errors
+    node = cluster.start_process(
+        "hst", "node", "--cluster", cluster.file, "--name", "gateway-0"
+    )
+    assert wait_until(lambda: not any(path.exists() for path in chunks)), node.errors
 
 
 @register_case
-def test_restored_segments_are_kept_without_retention(cluster: Cluster) -> None:
-    cluster.create_files(gateway_count=2, log_segment_size="64KiB")
-    directory = cluster.get_log_directory("gateway-0")
+def test_archived_chunks_have_every_order_and_can_be_restored(cluster: Cluster) -> None:
+    cluster.create_files(gateway_count=2, log_segment_size="64KiB", log_retention="2s")
+    node_command = cluster.node_command
+    cluster.use_archive_directories()
     cluster.start_nodes()
     cluster.wait_for_replication()
-    cluster.check_hst("connect", "--account", "alice", data=bytes(1 << 20))
-    cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
-    # The directory after its first segments have expired and have been moved back from the archive.
-    segments = sorted(directory.glob("*.segment"))[:3]
-    next(directory.glob("expired-*")).rename(directory / "expired-3-0")
-    cluster.start_nodes(["gateway-0"])
+    cluster.move_account("alice", "gateway-0")
+    data = random.Random(1).randbytes(1 << 20)
+    cluster.check_hst("connect", "--account", "alice", data=data)
+    directory = cluster.get_log_directory("gateway-0")
+
+    def has_expired() -> bool:
+        return cluster.run_hst("log", "--name", "gateway-0", "--raw").output == b""
+
+    assert wait_until(has_expired), sorted(directory.iterdir())
+    cluster.stop_nodes(cluster.names, signal.SIGINT)
+    for path in (cluster.directory / "archive" / "gateway-0").glob("chunk-*"):
+        path.rename(directory / path.name)
+    del cluster.settings["log_retention"]
+    cluster.write_files()
+    cluster.node_command = node_command
+    cluster.start_nodes()
     cluster.wait_for_replication()
     time.sleep(1)
-    assert [path for path in segments if not path.exists()] == []
+    assert cluster.check_hst("log", "--name", "gateway-0", "--raw") == data

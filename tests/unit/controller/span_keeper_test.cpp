@@ -160,6 +160,15 @@ TEST_F(SpanKeeperTest, ConfirmationEndsWithItsSubscription) {
   EXPECT_EQ(list_names(SpanRole::kSpareHolder), "a") << "it is drained, but must keep its chunks";
 }
 
+TEST_F(SpanKeeperTest, NodeThatKeepsItsLogsStaysAHolder) {
+  start_cluster(4);
+  report_span("a", kRange, {"b", "c"});
+  set_state("a", MemberState::kMaintenance);
+  set_state("b", MemberState::kEjected);
+  send_reports();
+  EXPECT_EQ(list_names(), "abc");
+}
+
 TEST_F(SpanKeeperTest, TargetThatHasNeverReportedIsReplacedAtOnce) {
   start_cluster(5);
   report_span("a", kRange, {"b", "c"});

@@ -146,7 +146,7 @@ TEST_F(RetentionTest, EntriesExpireAlthoughAllDisksAreReplacedWithinEachRetentio
 }
 
 TEST_F(RetentionTest, FloorOfAConvertedDirectoryAppliesToAllHolders) {
-  start_cluster();
+  start_cluster(make_config());
   cluster->kill_node('b');
   cluster->get_node('b').disk.create_file(format_floor_name(storage::LogFloor{kLog, kRange.end_index}));
   cluster->start_node('b');
