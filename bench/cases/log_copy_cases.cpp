@@ -87,8 +87,8 @@ double get_log_size(const ClusterNode& node) {
   return static_cast<double>(size);
 }
 
-// Returns the size of all nodes' logs once compaction has stopped changing it.
-double wait_for_compaction(Testbed& testbed) {
+// Returns the size of all nodes' logs once it has stopped changing.
+double wait_for_stable_size(Testbed& testbed) {
   for (double previous_size = 0;; testbed.run_until(read_clock() + 500ms)) {
     double size = 0;
     for (const ClusterNode& node : testbed.get_cluster().nodes) size += get_log_size(node);
@@ -118,7 +118,7 @@ Measurement measure_log_growth(const RunOptions& options) {
     testbed.connect_terminals(options.connection_count);
     fill_log(testbed, scale, options);
     const auto order_count = static_cast<double>(testbed.get_sent_order_count());
-    std::vector<Metric> metrics{{"retained_per_order", wait_for_compaction(testbed) / order_count, "B"}};
+    std::vector<Metric> metrics{{"retained_per_order", wait_for_stable_size(testbed) / order_count, "B"}};
     const ClusterNode member =
         std::ranges::max(testbed.get_cluster().get_nodes(NodeRole::kAdmission), {}, get_log_size);
     metrics.push_back({"member_log_size", get_log_size(member), "B"});

@@ -26,7 +26,7 @@ class DataDirectory {
   bool is_replicated() const { return cluster_.settings.replica_count > 1; }
   // The same cluster with the addresses and log directories of the clones. Requires a clone event.
   const ClusterConfig& get_clone_cluster() const { return clone_cluster_; }
-  // Where retention moves the segments of the log in `log_directory`. It counts as part of that disk.
+  // Where retention moves the chunks of the log in `log_directory`. It counts as part of that disk.
   std::filesystem::path get_retention_directory(const std::filesystem::path& log_directory) const;
   // Deletes the disk of a stopped node or clone. Without replication, it is archived instead.
   void destroy_disk(const ClusterNode& node, std::size_t event_index) const;

@@ -14,7 +14,7 @@ void copy_log(const fs::path& source, const fs::path& destination) {
   for (const fs::directory_entry& entry : fs::directory_iterator(source)) {
     std::error_code error;
     fs::copy_file(entry, destination / entry.path().filename(), error);
-    // The node may rename a segment at any time.
+    // The node may rename or remove a file at any time.
     if (error && error != std::errc::no_such_file_or_directory) {
       throw fs::filesystem_error("cannot copy a delivery log", entry, destination, error);
     }

@@ -17,8 +17,8 @@ namespace {
 // Until it is committed, a record is also queued for each member and for the disk, so a backlog that is
 // delivered at once takes several times its size. This sustains 1 Gbit/s with commits of 16 ms.
 constexpr std::size_t kMaxUncommittedReplicatedSize = std::size_t{2} << 20;
-// A drain starts at this much free space: a number of log segments, or a fraction of a small disk.
-constexpr std::uint64_t kReservedSegmentCount = 4;
+// A drain starts at this much free space: a number of journal files, or a fraction of a small disk.
+constexpr std::uint64_t kReservedFileCount = 16;
 constexpr std::uint64_t kReservedCapacityPercent = 5;
 
 }  // namespace
@@ -121,7 +121,7 @@ NodeLog::NodeLog(EventLoop& loop, const NodeSettings& settings, const ClusterNod
   for (const std::string& warning : log_.get_recovery_warnings())
     log_warning("log recovery", {{"detail", warning}});
   std::error_code error;  // The capacity is then the largest value.
-  reserved_size_ = std::min(kReservedSegmentCount * settings.log_segment_size,
+  reserved_size_ = std::min(kReservedFileCount * settings.log_segment_size,
                             space(node.log_directory, error).capacity / 100 * kReservedCapacityPercent);
 }
 

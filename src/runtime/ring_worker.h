@@ -1,4 +1,4 @@
-// Commits a log's batches from the event loop, with one io_uring write each (delivery-log.md, "Commits").
+// Commits a log's batches from the event loop, with one io_uring write each (journal.md, "Commits").
 #pragma once
 
 #include "hst/event_loop.h"

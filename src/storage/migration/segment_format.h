@@ -1,4 +1,4 @@
-// The on-disk structures of docs/internals/delivery-log.md, "Format".
+// The on-disk structures of docs/internals/migration.md, "Format of segments".
 #pragma once
 
 #include <algorithm>
