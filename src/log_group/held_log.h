@@ -64,7 +64,9 @@ class HeldLog {
     min_expiry_time_ = time;
     if (is_overdue) overdue_end_time_ = time;
   }
-  std::vector<OwnershipKey> take_interrupted_sessions() { return table_.take_interrupted_sessions(); }
+  std::vector<OwnershipKey> take_interrupted_sessions(std::size_t max_count) {
+    return table_.take_interrupted_sessions(max_count);
+  }
   // Replaces the copy by a transferred one of a later generation.
   void install_generation(Replica replica, OwnershipTable table);
   // The same within this generation, unless the copy is better. Pass `append` to handle_message() next.

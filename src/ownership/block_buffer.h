@@ -21,6 +21,12 @@ class BlockBuffer {
   // Requires size <= get_size().
   void remove_prefix(std::size_t size);
   void remove_all();
+  // Loads the memory that the next order writes, if it removes or appends less than 256 bytes.
+  void prefetch_tail() const {
+    const std::size_t begin = tail_.size() <= 256 ? 0 : tail_.size();
+    for (std::size_t offset = begin; offset < std::min(begin + 256, tail_.capacity()); offset += 64)
+      __builtin_prefetch(tail_.data() + offset, /*rw=*/1);
+  }
 
   // The content is the first piece, which is valid until the next change, and then the later ones.
   ByteView get_first_piece() const {

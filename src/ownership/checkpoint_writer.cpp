@@ -3,10 +3,10 @@
 namespace hst::replication {
 namespace {
 
-// Images then add an eighth to the bytes written.
-constexpr std::uint64_t kEntryToImageRatio = 8;
-// A restart reads the entries since the last pass, so the ratio falls for a table of more than 32 MiB.
-constexpr std::uint64_t kMaxIntervalExcess = std::uint64_t{224} << 20;
+// Images then add a sixteenth to the bytes written.
+constexpr std::uint64_t kEntryToImageRatio = 16;
+// A restart reads the entries since the last pass, so the ratio falls for a table of more than 16 MiB.
+constexpr std::uint64_t kMaxIntervalExcess = std::uint64_t{240} << 20;
 
 }  // namespace
 

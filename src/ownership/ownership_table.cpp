@@ -11,6 +11,26 @@ namespace {
 // Erasing a row takes about 0.5 us.
 constexpr std::size_t kMaxErasedRowCount = 256;
 
+// Each loop follows one pointer for all rows, so its cache misses overlap.
+void prefetch_rows(const RowMap& rows, std::span<const storage::Record> records) {
+  absl::InlinedVector<OwnershipKey, 48> keys;
+  for (const storage::Record& record : records) {
+    if (const OwnershipKey key = to_key(record); keys.empty() || keys.back() != key)
+      rows.prefetch_key(keys.emplace_back(key));
+  }
+  absl::InlinedVector<const OwnershipRow*, 48> found_rows;
+  for (const OwnershipKey& key : keys) {
+    if (const OwnershipRow* row = rows.find_row(key))
+      __builtin_prefetch(&found_rows.emplace_back(row)->state);
+  }
+  for (const OwnershipRow* row : found_rows) {
+    if (row->state) row->state->prefetch_members();
+  }
+  for (const OwnershipRow* row : found_rows) {
+    if (row->state) row->state->prefetch_buffers();
+  }
+}
+
 }  // namespace
 
 std::optional<Command> OwnershipTable::apply_entry(const storage::EntryView& entry) {
@@ -75,8 +95,8 @@ void OwnershipTable::erase_some_rows() {
 }
 
 void OwnershipTable::apply_records(std::uint64_t index, ByteView records) {
-  // A core has about this many cache misses in progress.
-  constexpr std::size_t kGroupSize = 16;
+  // A core has about 16 cache misses in progress, and an order has three records.
+  constexpr std::size_t kGroupSize = 48;
   absl::InlinedVector<storage::Record, kGroupSize> group;
   do {
     group.clear();
@@ -85,10 +105,7 @@ void OwnershipTable::apply_records(std::uint64_t index, ByteView records) {
       if (!record) break;
       group.push_back(*record);
     }
-    // These lookups depend on nothing, so their cache misses overlap.
-    for (const storage::Record& record : group) {
-      if (const OwnershipRow* row = find_row(to_key(record))) __builtin_prefetch(&row->state);
-    }
+    prefetch_rows(rows_, group);
     for (const storage::Record& record : group)
       std::visit([&](const auto& alternative) { apply_record(index, alternative); }, record);
   } while (group.size() == kGroupSize);
@@ -225,14 +242,18 @@ std::uint64_t OwnershipTable::limit_expiry(std::uint64_t end_index) const {
   return end_index;
 }
 
-std::vector<OwnershipKey> OwnershipTable::take_interrupted_sessions() {
-  if (const std::shared_ptr<RowMap::Scan> scan = std::exchange(seal_scan_, nullptr)) {
-    while (const std::optional<OwnershipKey> key = rows_.advance_scan(*scan)) {
-      const OwnershipRow* row = find_row(*key);
-      if (row && row->has_open_session()) interrupted_sessions_.push_back(*key);
-    }
+std::vector<OwnershipKey> OwnershipTable::take_interrupted_sessions(std::size_t max_count) {
+  const std::size_t listed_count = std::min(max_count, interrupted_sessions_.size());
+  const auto listed_end = interrupted_sessions_.begin() + static_cast<std::ptrdiff_t>(listed_count);
+  std::vector<OwnershipKey> keys(interrupted_sessions_.begin(), listed_end);
+  interrupted_sessions_.erase(interrupted_sessions_.begin(), listed_end);
+  for (std::size_t count = listed_count; seal_scan_ && count < max_count; ++count) {
+    const std::optional<OwnershipKey> key = rows_.advance_scan(*seal_scan_);
+    const OwnershipRow* row = key ? find_row(*key) : nullptr;
+    if (row && row->has_open_session()) keys.push_back(*key);
+    if (!key) seal_scan_.reset();
   }
-  return std::exchange(interrupted_sessions_, {});
+  return keys;
 }
 
 bool OwnershipTable::is_fenced(const OwnershipKey& key) const {

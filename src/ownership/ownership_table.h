@@ -76,8 +76,9 @@ class OwnershipTable {
   // kPending unless is_fenced(key).
   DeliveryAnswer get_answer(const OwnershipKey& key, DeliveryStore::ObservedPositions positions) const;
   std::vector<OwnershipKey> list_fenced_keys() const;
-  // Includes each ownership that has ended or was fenced with an open session since the last call.
-  std::vector<OwnershipKey> take_interrupted_sessions();
+  // Includes each ownership that has ended or was fenced with an open session since the last call, but
+  // examines at most `max_count` of them. has_interrupted_sessions() tells whether more are left.
+  std::vector<OwnershipKey> take_interrupted_sessions(std::size_t max_count = SIZE_MAX);
   bool has_interrupted_sessions() const { return !interrupted_sessions_.empty() || seal_scan_; }
 
   // The account and the epoch of each account row that has a state. Such a row never expires.
@@ -107,7 +108,7 @@ class OwnershipTable {
   AccountRows account_rows_;
   absl::btree_set<std::pair<std::uint64_t, OwnershipKey>> ended_rows_;  // With their end_index.
   std::size_t fenced_row_count_ = 0;
-  std::vector<OwnershipKey> interrupted_sessions_;
+  std::deque<OwnershipKey> interrupted_sessions_;
   std::shared_ptr<RowMap::Scan> seal_scan_;  // The rows whose sessions the seal has interrupted.
 };
 

@@ -34,6 +34,14 @@ class ResumableState {
   explicit ResumableState(const Secret& secret_hash) : secret_hash_(secret_hash) {}
   explicit ResumableState(const Image& image);
 
+  void prefetch_members() const {
+    for (const void* member :
+         std::initializer_list<const void*>{this, &changes_, &checkpoint_, &secret_hash_})
+      __builtin_prefetch(member, /*rw=*/1);
+  }
+  void prefetch_buffers() const {
+    for (const BlockBuffer* buffer : {&output_, &changes_, &checkpoint_}) buffer->prefetch_tail();
+  }
   void apply_delivery() { is_current_ = false; }
   void apply_output(const OutputRecord& record);
   void apply_state(const StateRecord& record);
@@ -54,7 +62,6 @@ class ResumableState {
  private:
   static BlockBuffer ResumableState::* get_member(StateField field);
 
-  // An order changes the members up to `changes_`.
   StreamOffset output_offset_;  // Of the first unsaved byte.
   bool has_fin_ = false;
   bool is_current_ = false;

@@ -26,6 +26,7 @@ class RowMap {
     const auto entry = index_.find(key);
     return entry == index_.end() ? nullptr : &entry->second->row;
   }
+  void prefetch_key(const OwnershipKey& key) const { index_.prefetch(key); }
   // Adds an empty row if there is none. A row's address is constant.
   OwnershipRow& get_or_add_row(const OwnershipKey& key);
   // Requires a row for `key`.

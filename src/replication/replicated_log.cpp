@@ -124,7 +124,7 @@ class ReplicatedLog::Implementation final : private PeerListener {
         serve_rewrite_requests();
         observe_members();
       }
-      if (is_tick) sessions.run_tick();
+      sessions.run_update(is_tick);
       if (is_tick) takeovers.run_tick();
       owner.run_update(is_tick);
       accounts.run_update(is_tick);

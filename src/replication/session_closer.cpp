@@ -11,6 +11,9 @@ namespace {
 
 // The queries of one tick then fill a link with less than 100 KiB.
 constexpr std::size_t kMaxSessionQueryCount = 1024;
+// A step then takes about 0.3 ms, and a sweep of 100,000 tasks fits between two ticks.
+constexpr std::size_t kStepTaskCount = 512;
+constexpr Duration kStepInterval = 1ms;
 
 // The code of a client's close follows the target of the handoff during which it arrived.
 ReasonCode decode_reason_code(const SessionRow& session) {
@@ -26,11 +29,17 @@ Epoch get_successor_epoch(const OwnershipRow& row) { return row.successor ? row.
 
 }  // namespace
 
-void SessionCloser::add_tasks() {
+bool SessionCloser::add_tasks(std::size_t max_count) {
+  bool is_complete = true;
   for (auto& [id, log] : registry_.get_logs()) {
-    for (const OwnershipKey& key : log.take_interrupted_sessions())
-      tasks_.try_emplace({key.connection, key.epoch, id});
+    for (const OwnershipKey& key : log.take_interrupted_sessions(max_count)) {
+      const auto [task, is_new] = tasks_.try_emplace({key.connection, key.epoch, id});
+      // At once, because only a task or an interrupted session keeps the log from expiring.
+      if (is_new && !advance_task(task->first, task->second)) tasks_.erase(task);
+    }
+    is_complete = is_complete && !log.get_table().has_interrupted_sessions();
   }
+  return is_complete;
 }
 
 const OwnershipRow* SessionCloser::find_open_row(const OwnershipId& ownership) const {
@@ -45,7 +54,7 @@ bool SessionCloser::is_responsible_for(const HeldLog& log) const {
 }
 
 std::size_t SessionCloser::request_end(std::string_view account) {
-  add_tasks();
+  add_tasks(SIZE_MAX);
   std::size_t session_count = 0;
   for (auto& [ownership, task] : tasks_) {
     const OwnershipRow* row = find_open_row(ownership);
@@ -90,15 +99,33 @@ void SessionCloser::expire_resumes() {
   }
 }
 
-void SessionCloser::run_tick() {
-  std::erase_if(client_closes_, [this](const auto& entry) { return !find_open_row(entry.first); });
-  expire_resumes();
-  add_tasks();
-  query_count_ = 0;
-  for (auto task = tasks_.begin(); task != tasks_.end();)
+void SessionCloser::run_update(bool is_tick) {
+  const TimePoint now = context_.schedule.get_time();
+  // A task postpones the expiry of its log for two ticks, so a sweep that has taken one must end.
+  const bool is_late = sweep_ && now >= sweep_->start_time + Schedule::kTickInterval;
+  if (is_late) advance_sweep(SIZE_MAX);
+  if (is_tick && !sweep_) {
+    std::erase_if(client_closes_, [this](const auto& entry) { return !find_open_row(entry.first); });
+    expire_resumes();
+    query_count_ = 0;
+    sweep_ = Sweep{.start_time = now, .step_time = now};
+  }
+  if (sweep_ && context_.schedule.poll_deadline(sweep_->step_time)) advance_sweep(kStepTaskCount);
+}
+
+void SessionCloser::advance_sweep(std::size_t max_count) {
+  auto task = sweep_->next_ownership ? tasks_.lower_bound(*sweep_->next_ownership) : tasks_.end();
+  for (std::size_t count = 0; task != tasks_.end() && count < max_count; ++count)
     task = advance_task(task->first, task->second) ? std::next(task) : tasks_.erase(task);
+  sweep_->next_ownership = task == tasks_.end() ? std::nullopt : std::optional(task->first);
+  const bool is_complete = !sweep_->next_ownership && add_tasks(max_count);
   for (const SuccessorReply& reply : std::exchange(local_replies_, {})) handle_reply(reply);
-  owner_.set_unsettled_rows(std::exchange(unsettled_rows_, {}));
+  if (is_complete) {
+    sweep_.reset();
+    return owner_.set_unsettled_rows(std::exchange(unsettled_rows_, {}));
+  }
+  sweep_->step_time = context_.schedule.get_time() + kStepInterval;
+  context_.schedule.request_update_at(sweep_->step_time);
 }
 
 // False if no returning node and no forced recovery would help.

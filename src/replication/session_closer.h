@@ -20,7 +20,8 @@ class SessionCloser {
   SessionCloser(GroupContext& context, LogRegistry& registry, LogOwner& owner)
       : context_(context), registry_(registry), owner_(owner) {}
 
-  void run_tick();
+  // A tick starts a sweep through all tasks, which continues in small steps.
+  void run_update(bool is_tick);
   // For each record that the Endpoint appends to this node's log.
   void handle_record(const OwnershipRecord& record);
   void handle_client_close(const OwnershipId& ownership, ReasonCode reason_code) {
@@ -46,8 +47,16 @@ class SessionCloser {
     std::optional<Epoch> request_epoch;
   };
 
+  struct Sweep {
+    TimePoint start_time;
+    TimePoint step_time;
+    std::optional<OwnershipId> next_ownership = OwnershipId{};  // Empty once only new tasks are left.
+  };
+
   void expire_resumes();
-  void add_tasks();
+  void advance_sweep(std::size_t max_count);
+  // Takes up to `max_count` sessions of each log, and returns whether none is left.
+  bool add_tasks(std::size_t max_count);
   // Null unless the row has an open session.
   const OwnershipRow* find_open_row(const OwnershipId& ownership) const;
   bool is_responsible_for(const HeldLog& log) const;
@@ -67,13 +76,14 @@ class SessionCloser {
       context_.storage.get_chunks(),
       context_.schedule};  // The clients have another, because they choose their positions.
   std::map<OwnershipId, Task> tasks_;
+  std::optional<Sweep> sweep_;
   // The clients' closes whose ends are not committed. A fence voids such an end, but not its cause.
   std::map<OwnershipId, ReasonCode> client_closes_;
   // Of this node's ownerships that have timed out after their session's end, in ascending order.
   std::deque<std::pair<TimePoint, OwnershipKey>> resume_deadlines_;
-  std::vector<OwnershipKey> unsettled_rows_;  // Of this node's log, in this tick.
+  std::vector<OwnershipKey> unsettled_rows_;  // Of this node's log, in this sweep.
   std::vector<SuccessorReply> local_replies_;
-  std::size_t query_count_ = 0;  // In this tick.
+  std::size_t query_count_ = 0;  // In this sweep.
 };
 
 }  // namespace hst::replication

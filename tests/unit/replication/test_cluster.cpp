@@ -19,6 +19,7 @@ constexpr Duration kOneWayDelay = 150us;
 auto count_blocks_in_scope(Process& process) {
   return absl::Cleanup([&process, start_count = executed_block_count] {
     process.block_count += executed_block_count - start_count;
+    process.max_call_block_count = std::max(process.max_call_block_count, executed_block_count - start_count);
   });
 }
 

@@ -45,7 +45,8 @@ struct Process final : PeerNetwork {
   std::size_t opened_link_count = 0;
   std::size_t sent_message_count = 0;
   std::size_t sent_size = 0;
-  std::uint64_t block_count = 0;  // Of its polls and of the messages that it has handled.
+  std::uint64_t block_count = 0;           // Of its polls and of the messages that it has handled.
+  std::uint64_t max_call_block_count = 0;  // Of one of those.
 };
 
 struct ClusterOptions {
