@@ -1,5 +1,7 @@
 #include "server/session_state.h"
 
+#include <algorithm>
+
 #include "hst/directory.h"
 #include "hst/state_codec.h"
 #include "support/errors.h"
@@ -23,7 +25,37 @@ enum class Item : std::uint8_t {
   kApplicationState,
   kApplicationChange,
   kEnd,  // Only as the first item of a state.
+  kPackedApplicationState,
 };
+
+// StateWriter's integers have a fixed width, so most bytes of a small state are zero. A packed state is its
+// size in one byte, and for each eight bytes a mask of the nonzero ones and their values.
+void write_application_state(Bytes& output, ByteView state) {
+  const std::size_t nonzero_count =
+      state.size() > UINT8_MAX ? state.size() : state.size() - std::ranges::count(state, 0);
+  const std::size_t packed_size = (state.size() + 7) / 8 + nonzero_count;
+  if (packed_size >= state.size()) return StateWriter(output).write_fields(Item::kApplicationState, state);
+  StateWriter(output).write_fields(Item::kPackedApplicationState, static_cast<std::uint8_t>(state.size()));
+  std::size_t mask_offset = 0;
+  std::size_t offset = output.size();
+  output.resize(offset + packed_size);
+  for (std::size_t index = 0; index < state.size(); ++index) {
+    if (index % 8 == 0) mask_offset = offset++;
+    if (state[index] == 0) continue;
+    output[mask_offset] |= 1 << index % 8;
+    output[offset++] = state[index];
+  }
+}
+
+Bytes read_packed_state(StateReader& reader) {
+  Bytes state(reader.read_field<std::uint8_t>());
+  std::uint8_t mask = 0;
+  for (std::size_t index = 0; index < state.size(); ++index) {
+    if (index % 8 == 0) mask = reader.read_field<std::uint8_t>();
+    if ((mask >> index % 8 & 1) != 0) state[index] = reader.read_field<std::uint8_t>();
+  }
+  return state;
+}
 
 // An empty kOutputRemoval sets the request and an empty kOutput clears it. Earlier releases write neither and
 // ignore both, whereas they would refuse a new item type.
@@ -80,6 +112,10 @@ void read_item(StateReader& reader, TimePoint now, DecodedState& decoded) {
       return state.timers.cancel_timer(reader.read_field<std::uint64_t>());
     case Item::kApplicationState:
       return reader.read_fields(decoded.application_state);
+    case Item::kPackedApplicationState:
+      decoded.unpacked_state = std::make_unique<Bytes>(read_packed_state(reader));
+      decoded.application_state = *decoded.unpacked_state;
+      return;
     case Item::kApplicationChange:
       return decoded.application_changes.push_back(reader.read_field<ByteView>());
   }
@@ -94,7 +130,7 @@ Bytes encode_session_state(const SessionState& state, ByteView application_state
   StateWriter writer(output);
   writer.write_fields(kFormatVersion, state.account);
   if (state.has_ended) writer.write_fields(Item::kEnd);
-  writer.write_fields(Item::kApplicationState, application_state);
+  write_application_state(output, application_state);
   if (state.logon) writer.write_fields(Item::kLogon, state.logon->parameters, state.logon->attributes);
   if (state.is_pinned) writer.write_fields(Item::kPin);
   if (state.is_finished) writer.write_fields(Item::kFinish);
@@ -143,9 +179,7 @@ void ChangeEncoder::add_timer_removal(std::uint64_t key) {
   StateWriter(change_).write_fields(Item::kTimerRemoval, key);
 }
 
-void ChangeEncoder::add_application_state(ByteView state) {
-  StateWriter(change_).write_fields(Item::kApplicationState, state);
-}
+void ChangeEncoder::add_application_state(ByteView state) { write_application_state(change_, state); }
 
 void ChangeEncoder::add_application_change(ByteView change) {
   StateWriter(change_).write_fields(Item::kApplicationChange, change);

@@ -30,11 +30,12 @@ struct SessionState {
   std::uint32_t send_capacity_at_freeze = 0;  // Not encoded.
 };
 
-// The views refer to the HandoffActivated.
+// The views refer to the HandoffActivated, or to `unpacked_state`.
 struct DecodedState {
   SessionState state;
   ByteView application_state;
   std::vector<ByteView> application_changes;
+  std::unique_ptr<Bytes> unpacked_state;
 };
 
 // Timers are encoded as the time that remains at `now`, because nodes share no clock.

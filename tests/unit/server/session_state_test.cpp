@@ -31,6 +31,21 @@ TEST(StateCodecTest, RestoresFieldsAndRejectsOtherSizes) {
   EXPECT_THROW(decode_fields(state), Error);
 }
 
+TEST(SessionStateTest, ApplicationStateKeepsItsBytesAndOmitsItsZeros) {
+  std::mt19937 random_generator{1};
+  const SessionState state{.account = "alice"};
+  for (std::size_t size = 0; size < 300; ++size) {
+    Bytes expected(size);
+    for (std::uint8_t& value : expected) value = random_generator() % 4 < size % 5 ? random_generator() : 0;
+    const HandoffActivated activated{encode_session_state(state, expected, kStateTime)};
+    EXPECT_TRUE(std::ranges::equal(decode_session_state(activated, kStateTime).application_state, expected))
+        << size;
+  }
+  ChangeEncoder changes;
+  changes.add_application_state(encode_state(std::array<std::uint64_t, 7>{1, 2, 3}));
+  EXPECT_EQ(changes.finish_change(state).size(), 14);
+}
+
 TEST(SessionStateTest, ChangesReproduceTheStateAndDoNotGrowWithIt) {
   std::mt19937 random_generator{1};
   SessionState state{.account = "alice"};
