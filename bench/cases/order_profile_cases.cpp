@@ -47,6 +47,7 @@ Measurement profile_load(Testbed& testbed, const Load& load) {
        {"kernel_thread_cpu", get_microseconds_each(kernel_cpu_time, order_count), "us"},
        {"p50_latency", get_percentile_ms(result.latency, 0.5), "ms"},
        {"p99_latency", get_p99_ms(result.latency), "ms"},
+       {"max_latency", get_percentile_ms(result.latency, 1.0), "ms"},
        {"written_per_order", get_per_order(final.written_size - initial.written_size), "bytes"},
        {"switches_per_order", get_per_order(final.context_switch_count - initial.context_switch_count), ""}},
       is_generator_on_time(result)};
