@@ -58,6 +58,9 @@ struct LogRecord {
   std::uint64_t end_index = 0;                // Follows the seal. Zero while the log is open.
   std::optional<std::uint64_t> end_position;  // Of the seal, if that is known.
   bool may_lack_entries = false;              // A fault beyond P6 may have removed committed entries.
+  // A holder of an earlier release has expired the entries before it. Those that others still have stay
+  // readable.
+  std::uint64_t expired_index = 0;
   bool is_empty = false;  // The sealed table has no row, so the log needs no quorum any more.
 
   const std::string& get_owner_name() const { return members.front().name; }

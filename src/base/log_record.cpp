@@ -36,6 +36,7 @@ bool LogRecord::merge_record(const LogRecord& other) {
   merged.end_index = std::max(end_index, other.end_index);
   merged.end_position = std::max(end_position, other.end_position);
   merged.may_lack_entries = may_lack_entries || other.may_lack_entries;
+  merged.expired_index = std::max(expired_index, other.expired_index);
   merged.is_empty = is_empty || other.is_empty;
   if (merged == *this) return false;
   *this = std::move(merged);

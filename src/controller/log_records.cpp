@@ -47,12 +47,13 @@ std::string make_log_key(Incarnation log) { return fmt::format("{}{:016x}", kLog
 
 std::string encode_log(const LogRecord& record) {
   std::string text = fmt::format(
-      "{} {} {} {}{} {} {} {} {} {} {:d} {:d} {} {} {} {}{} ",
+      "{} {} {} {}{} {} {} {} {} {} {:d} {} {:d} {} {} {} {}{} ",
       kLogStateNames.at(static_cast<std::size_t>(record.state)), record.log.get_value(), record.serial,
       encode_names(record.listed_names), record.rank.generation, record.rank.term, record.rank.sequence,
       record.group_version, record.end_index, record.end_position ? *record.end_position + 1 : 0,
-      record.may_lack_entries, record.is_empty, record.start_time, encode_bytes(record.log_secret),
-      encode_bytes(record.commit_history), encode_names(record.proposed_names), record.members.size());
+      record.may_lack_entries, record.expired_index, record.is_empty, record.start_time,
+      encode_bytes(record.log_secret), encode_bytes(record.commit_history),
+      encode_names(record.proposed_names), record.members.size());
   for (const LogRecordMember& member : record.members) {
     text += fmt::format("{} {} {} {:d} ", member.name, to_string(member.public_address),
                         member.original.get_value(), member.is_voter);
@@ -69,6 +70,7 @@ LogRecord decode_log(std::string_view value) {
   record.end_index = reader.read_number();
   if (const std::uint64_t number = reader.read_number(); number > 0) record.end_position = number - 1;
   record.may_lack_entries = reader.read_number() != 0;
+  record.expired_index = reader.read_number();
   record.is_empty = reader.read_number() != 0;
   record.start_time = reader.read_number();
   const Bytes secret = read_bytes(reader);

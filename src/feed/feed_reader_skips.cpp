@@ -23,8 +23,8 @@ void FeedReader::try_fix_start() {
   }
   for (auto& [id, log] : logs_) {
     const std::uint64_t index = cursor_.positions.at(id).entry_index;
-    if (const std::uint64_t floor_index = table_.get_log(id).floor_index; index < floor_index)
-      add_skipped_range(id, log, {index, floor_index});
+    for (const storage::IndexRange& range : table_.get_log(id).list_expired_ranges(index))
+      add_skipped_range(id, log, range);
     due_logs_[id] = &log;
   }
   fix_start();
@@ -41,8 +41,8 @@ void FeedReader::skip_missing_range(Incarnation id, ActiveLog& log, std::uint64_
   if (!is_allowed && !(is_searching_start() && nodes_.has_current_inventories())) return;
   const LogView& view = table_.get_log(id);
   // The other entries of a missing log are read if it returns.
-  const std::uint64_t end_index =
-      std::min(view.find_gap_end(index), is_allowed && !view.holders.empty() ? UINT64_MAX : view.floor_index);
+  const std::uint64_t end_index = std::min(
+      view.find_gap_end(index), is_allowed && !view.holders.empty() ? UINT64_MAX : view.expired_index);
   if (end_index > index && (is_allowed || table_.knows_all_logs()))
     add_skipped_range(id, log, {index, end_index});
 }
@@ -133,7 +133,7 @@ bool FeedReader::is_log_missing(Incarnation id) const {
   const std::uint64_t index = cursor_.positions.at(id).entry_index;
   if (table_.find_writer(id) || has_reached_end(id)) return false;
   // The missing entries are expired instead.
-  if (view.end && view.floor_index >= view.end->index) return false;
+  if (view.end && view.expired_index >= view.end->index) return false;
   return view.holders.empty() || (!view.end && table_.get_saved_index(id) < index);
 }
 

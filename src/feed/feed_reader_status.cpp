@@ -119,7 +119,8 @@ std::optional<std::string> FeedReader::describe_unavailable_entry(Incarnation id
   const std::uint64_t index = is_scanning ? get_scanned_index(id, log) : log.fetcher.get_end_index();
   if (view.find_gap_end(index) > index) {
     return fmt::format("{} entry {}",
-                       index < view.floor_index ? "retention has removed" : "no reachable node holds", index);
+                       index < view.expired_index ? "retention has removed" : "no reachable node holds",
+                       index);
   }
   if (!table_.covers_log(id)) return "no quorum of its group is reachable, so its end is unknown";
   if (index >= view.get_committed_index() && index < table_.get_saved_index(id))

@@ -4,6 +4,8 @@
 
 #include <algorithm>
 
+#include "base/range_set.h"
+
 namespace hst::feed {
 
 std::uint64_t LogView::get_generation() const {
@@ -14,7 +16,7 @@ std::uint64_t LogView::get_generation() const {
 
 std::uint64_t LogView::get_committed_index() const {
   if (end) return end->index;
-  std::uint64_t index = floor_index;
+  std::uint64_t index = expired_index;
   for (const auto& [name, log] : holders)
     index = std::max(index, log.ranges.empty() ? 0 : log.ranges.back().end);
   return index;
@@ -39,6 +41,19 @@ std::uint64_t LogView::find_gap_end(std::uint64_t index) const {
   return std::max(gap_end, index);
 }
 
+std::vector<storage::IndexRange> LogView::list_expired_ranges(std::uint64_t index) const {
+  core::RangeSet<std::uint64_t> indexes;
+  if (index < expired_index) indexes.insert({index, expired_index});
+  for (const auto& [name, log] : holders) {
+    for (const storage::IndexRange& range : log.ranges) {
+      if (range.end > floor_index) indexes.erase({std::max(range.begin, floor_index), range.end});
+    }
+  }
+  std::vector<storage::IndexRange> ranges;
+  for (const auto& range : indexes) ranges.push_back({range.begin, range.end});
+  return ranges;
+}
+
 void LogTable::apply_update(const FeedLogUpdate& update) {
   for (const LogRecord& record : update.records) {
     LogView& view = logs_[record.log];
@@ -50,10 +65,13 @@ void LogTable::apply_update(const FeedLogUpdate& update) {
     for (const LogRecordMember& member : record.members) view.member_names.push_back(member.name);
     if (record.end_index > 0 && (!view.end || record.may_lack_entries))
       view.end = LogEnd{record.end_index, record.end_position, record.may_lack_entries};
+    view.expired_index = std::max(view.expired_index, record.expired_index);
+    has_expired_entries_ |= record.expired_index > 0;
     unrecorded_logs_.erase(record.log);
   }
   for (const auto& [log, index] : update.floors) {
     logs_[log].floor_index = std::max(logs_[log].floor_index, index);
+    logs_[log].expired_index = std::max(logs_[log].expired_index, index);
     has_expired_entries_ |= index > 0;
   }
   is_verified_ |= update.is_verified;

@@ -21,6 +21,8 @@ struct LogView {
   std::uint64_t recorded_generation = 0;
   std::vector<std::string> member_names;  // With the proposed ones.
   std::uint64_t floor_index = 0;
+  std::uint64_t expired_index =
+      0;                      // Entries before it that no node holds have expired. At least floor_index.
   std::optional<LogEnd> end;  // Also set by reading the seal.
   // From the inventories.
   std::map<std::string, LogDescription> holders;
@@ -34,6 +36,8 @@ struct LogView {
   std::vector<std::string> list_holders(std::uint64_t index) const;
   // The end of the committed entries from `index` on that no node holds: `index` if there are none.
   std::uint64_t find_gap_end(std::uint64_t index) const;
+  // From `index` on.
+  std::vector<storage::IndexRange> list_expired_ranges(std::uint64_t index) const;
 };
 
 class LogTable {

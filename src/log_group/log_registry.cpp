@@ -20,8 +20,7 @@ void LogRegistry::recover_logs() {
     } else if (recovered.id.number == DiskWitness::kStorageGeneration) {
       is_used = context_.consensus.disk_witness.recover_positions(recovered);
     } else if (recovered.id.number == storage::UnrecordedLog::kGeneration) {
-      // A member reports its own copy, which has preceded this one.
-      is_used = !generations.contains(recovered.id.log) && context_.records.import_unrecorded_log(recovered);
+      is_used = context_.records.import_unrecorded_log(recovered);
     } else {
       generations[recovered.id.log].push_back(std::move(recovered));
       continue;

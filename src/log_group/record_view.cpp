@@ -75,7 +75,8 @@ bool RecordView::import_unrecorded_log(const storage::RecoveredGeneration& recov
                    .state = facts.end_index > 0 ? ended_state : LogState::kOpen,
                    .end_index = facts.end_index,
                    .end_position = facts.end_position,
-                   .may_lack_entries = facts.may_lack_entries};
+                   .may_lack_entries = facts.may_lack_entries,
+                   .expired_index = facts.expired_index};
   unrecorded_logs_[record.log] = std::move(record);
   are_unrecorded_logs_submitted_ = false;
   return true;

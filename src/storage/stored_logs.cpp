@@ -135,6 +135,11 @@ void StoredLogs::add_chunks(LogFileSystem& file_system, const std::vector<std::s
                             bool is_archived) {
   const ChunkFiles files = parse_chunk_files(names);
   for (const auto& [log, floor] : files.floors) get_log(log).floor = std::max(get_log(log).floor, floor);
+  for (const std::string_view name : names) {
+    if (!name.starts_with(segments::kConvertedFloorPrefix)) continue;
+    if (const auto floor = parse_floor_name(name.substr(segments::kConvertedFloorPrefix.size())))
+      get_log(floor->log).floor = std::max(get_log(floor->log).floor, floor->index);
+  }
   for (const ChunkCatalog* catalog : {&files.intact, &files.damaged}) {
     for (const Incarnation id : catalog->list_logs()) {
       StoredLog& log = get_log(id);

@@ -32,7 +32,8 @@ void write_format_marker(LogFileSystem& file_system) {
 }
 
 bool is_converter_output(const std::string& name) {
-  return parse_chunk_name(name) || parse_floor_name(name) || !journal::parse_file_numbers({name}).empty();
+  return parse_chunk_name(name) || parse_floor_name(name) || name.starts_with(kConvertedFloorPrefix) ||
+         !journal::parse_file_numbers({name}).empty();
 }
 
 void remove_converter_output(LogFileSystem& file_system) {
@@ -157,10 +158,10 @@ class Conversion {
       }
     }
     finish_chunk();
-    // A holder has served the entries that it had below another's expired index.
-    const std::uint64_t floor =
-        std::min(log.facts.expired_index, log.indexes.empty() ? UINT64_MAX : log.indexes.begin()->begin);
-    if (floor > 0) file_system_.create_file(format_floor_name({log.log, floor}));
+    // A floor would remove the earlier entries that this holder or another still has.
+    if (log.facts.expired_index > 0)
+      file_system_.create_file(std::string(kConvertedFloorPrefix) +
+                               format_floor_name({log.log, log.facts.expired_index}));
   }
 
   void append_chunk_entry(GenerationId id, const std::string& owner_name, std::uint64_t index,

@@ -12,6 +12,10 @@ namespace hst::storage::segments {
 
 // A directory of a later format has only this segment. Its version makes earlier releases refuse it.
 inline constexpr std::uint64_t kFormatMarkerNumber = 999'999'999'999;
+// With a floor's name, it names an empty file that tells replay which missing entries had expired before the
+// conversion.
+inline constexpr std::string_view kConvertedFloorPrefix = "converted-";
+
 bool has_format_marker(const LogFileSystem& file_system);
 
 // In ascending order, without the marker.

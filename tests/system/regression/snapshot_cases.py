@@ -39,5 +39,5 @@ def test_snapshot_omits_output_that_idle_sessions_have_saved(cluster: Cluster) -
     commit_order()
     # The new member stores the table and the recent entries. Its first files and its spare take 2.3 MiB.
     require_value(wait_until(lambda: joiner in cluster.list_members("gateway-0")), "no new member")
-    cluster.wait_for_replication()
+    commit_order()
     assert measure_journal(joiner) < (TERMINAL_COUNT * REPLY_COUNT << 20) // 2, measure_journal(joiner)

@@ -122,8 +122,7 @@ class AccountUpgradeTest(UpgradeTestCase):
             await self.run_short_sessions(CURRENT, group)
         await self.wait_for_session_ends(lines)
         self.verify_sessions(lines)
-        for program in (CURRENT, RELEASED):
-            self.verify_sessions((await self.run_command("log --events", program)).decode().splitlines())
+        self.verify_sessions((await self.run_command("log --events")).decode().splitlines())
 
     async def wait_for_session_ends(self, lines: list[str]) -> None:
         """Extends `lines`. A client can exit before its gateway has committed the end."""

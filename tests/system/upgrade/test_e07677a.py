@@ -27,8 +27,8 @@ class UpgradeTest(UpgradeTestCase):
         for trader in self.traders:
             payloads = [data for account in trader.accounts for name, data in records if name == account]
             self.assertEqual(bytes.fromhex("".join(payloads)), trader.orders, trader.name)
-        released_feed = await self.run_command("log --raw", RELEASED)
-        self.assertEqual(len(released_feed), sum(len(trader.orders) for trader in self.traders))
+        feed = await self.run_command("log --raw")
+        self.assertEqual(len(feed), sum(len(trader.orders) for trader in self.traders))
 
     async def test_released_clients_move_and_learn_their_final_offsets(self) -> None:
         await self.check_released_clients()
