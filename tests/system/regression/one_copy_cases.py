@@ -35,9 +35,10 @@ def test_final_offset_after_chmod_of_crashed_log(cluster: Cluster) -> None:
 
 @register_case
 def test_feed_reports_deleted_oldest_chunk(cluster: Cluster) -> None:
-    client = start_cluster_with_session(cluster, log_segment_size="64KiB")
-    for _ in range(16):
-        client.commit_bytes(bytes(16 << 10))
+    client = start_cluster_with_session(cluster, log_segment_size="1MiB")
+    # The journal keeps up to 16 MiB of the last entries, from which a start would write their chunks again.
+    for _ in range(20):
+        client.commit_bytes(bytes(1 << 20))
     client.close_input()
     client.wait_for_exit()
     cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
