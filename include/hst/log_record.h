@@ -89,6 +89,9 @@ class LogRecordStore {
   // The same without a question.
   virtual const LogRecord* find_looked_up_log(Incarnation log) const = 0;
 
+  // Like look_up_log(), for the nodes that hold entries of `log` from `first_index` on.
+  virtual std::vector<std::string> look_up_holders(Incarnation log, std::uint64_t first_index) = 0;
+
   // Whether this node is subscribed in a term that has proved that no record is lost.
   virtual bool is_verified() const = 0;
   // How many records need this node, by the newest view, even if it is not on the disk.

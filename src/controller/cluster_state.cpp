@@ -206,9 +206,12 @@ ClusterState::Result ClusterState::plan_changes(const RegisterProcess& request) 
   ProcessRecord record = value.empty() ? ProcessRecord{} : decode_process(value);
   if (record.incarnation == request.incarnations.back()) return RecordMap{};
   // An empty view proves nothing about the log's files, and the node itself detects that those are missing.
-  if (!value.empty() && request.incarnations.size() > 1 &&
-      std::ranges::count(request.incarnations, record.incarnation) == 0)
-    record.disk_epoch = request.incarnations.back();
+  if (request.incarnations.size() == 1) {
+    record.replaced_incarnation = record.incarnation;
+  } else if (!value.empty() && std::ranges::count(request.incarnations, record.incarnation) == 0) {
+    if (std::ranges::count(request.incarnations, std::exchange(record.replaced_incarnation, 0)) == 0)
+      record.disk_epoch = request.incarnations.back();
+  }
   ++record.start_count;
   record.incarnation = request.incarnations.back();
   record.program_version = request.program_version;

@@ -1,6 +1,9 @@
 #include "controller/node_log_records.h"
 
+#include <fmt/format.h>
+
 #include "controller/log_records.h"
+#include "controller/span_records.h"
 
 namespace hst::controller {
 namespace {
@@ -8,7 +11,7 @@ namespace {
 // A node cannot authenticate a client's query before it has the log's secret, so these bound what queries
 // for arbitrary logs cost the node and the controller.
 constexpr Duration kLookupInterval = std::chrono::milliseconds{250};
-constexpr std::size_t kMaxLookupLogCount = 256;
+constexpr std::size_t kMaxLookupKeyCount = 256;
 constexpr Duration kLookupAnswerLifetime = std::chrono::minutes{1};
 
 }  // namespace
@@ -81,36 +84,58 @@ void NodeLogRecords::submit_log(const LogRecord& request) {
   client_.submit_request(key, RecordLog{std::move(record)});
 }
 
-const LogRecord* NodeLogRecords::look_up_log(Incarnation log) {
-  if (lookup_logs_.empty()) {
+void NodeLogRecords::add_lookup(std::string key) {
+  if (lookup_keys_.empty()) {
     lookup_timer_.set_deadline(std::max(next_lookup_time_, client_.get_timers().get_time()));
     client_.wake_driver();
   }
-  if (lookup_logs_.size() < kMaxLookupLogCount) lookup_logs_.insert(log);
+  if (lookup_keys_.size() < kMaxLookupKeyCount) lookup_keys_.insert(std::move(key));
+}
+
+const LogRecord* NodeLogRecords::look_up_log(Incarnation log) {
+  add_lookup(make_log_key(log));
   return find_looked_up_log(log);
 }
 
 const LogRecord* NodeLogRecords::find_looked_up_log(Incarnation log) const {
   const auto entry = answers_.find(log);
-  return entry == answers_.end() ? nullptr : &entry->second.first;
+  return entry == answers_.end() || entry->second.record.members.empty() ? nullptr : &entry->second.record;
+}
+
+std::vector<std::string> NodeLogRecords::look_up_holders(Incarnation log, std::uint64_t first_index) {
+  add_lookup(fmt::format("{}{:016x}/", kSpanPrefix, log.get_value()));
+  const auto entry = answers_.find(log);
+  if (entry == answers_.end()) return {};
+  std::vector<std::string> names;
+  for (const auto& [name, end_index] : entry->second.end_indexes) {
+    if (end_index > first_index) names.push_back(name);
+  }
+  return names;
 }
 
 void NodeLogRecords::send_lookups() {
   const TimePoint now = client_.get_timers().get_time();
-  std::erase_if(answers_, [now](const auto& entry) { return entry.second.second <= now; });
+  std::erase_if(answers_, [now](const auto& entry) { return entry.second.expiry_time <= now; });
   next_lookup_time_ = now + kLookupInterval;
-  LookUpRecords lookup;
-  for (const Incarnation log : std::exchange(lookup_logs_, {})) lookup.keys.push_back(make_log_key(log));
-  client_.get_client().send_message(lookup);
+  client_.get_client().send_message(LookUpRecords{{lookup_keys_.begin(), lookup_keys_.end()}});
+  lookup_keys_.clear();
 }
 
 void NodeLogRecords::handle_lookup_answer(const RecordMap& records) {
+  const auto renew_answer = [this](Incarnation log) -> Answer& {
+    answers_[log].expiry_time = client_.get_timers().get_time() + kLookupAnswerLifetime;
+    return answers_[log];
+  };
   for (const auto& [key, record] : records) {
-    if (!key.starts_with(kLogPrefix)) continue;
-    const LogRecord answer = decode_log(record.value);
-    auto& [known_record, expiry_time] = answers_[answer.log];
-    known_record.merge_record(answer);
-    expiry_time = client_.get_timers().get_time() + kLookupAnswerLifetime;
+    if (key.starts_with(kLogPrefix))
+      renew_answer(decode_log_id(record.value)).record.merge_record(decode_log(record.value));
+    if (!key.starts_with(kSpanPrefix) || record.value.empty()) continue;
+    const SpanRecord span = decode_span(record.value);
+    for (const auto& [name, role] : span.roles) {
+      if (role == SpanRole::kFormerHolder) continue;
+      std::uint64_t& end_index = renew_answer(span.range.log).end_indexes[name];
+      end_index = std::max(end_index, span.range.end_index);
+    }
   }
 }
 

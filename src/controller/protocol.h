@@ -63,7 +63,8 @@ struct SubmitRequest {
   Request request;
 };
 
-// From a subscriber, for at most kMaxPageRecordCount records that it does not follow.
+// From a subscriber, for at most kMaxPageRecordCount records that it does not follow. A key that ends with
+// a slash selects the records below it.
 struct LookUpRecords {
   std::vector<std::string> keys;
 };

@@ -116,7 +116,14 @@ void Publisher::answer_lookup(Subscriber& subscriber) const {
   if (subscriber.lookup_keys.empty()) return;
   FoundRecords answer;
   for (const std::string& key : std::exchange(subscriber.lookup_keys, {})) {
-    if (find_private_kind(key) != nullptr) add_record(subscriber, key, answer.records);
+    if (find_private_kind(key) == nullptr) continue;
+    const RecordMap& records = state_.get_view().records;
+    for (auto entry = records.lower_bound(key);
+         entry != records.end() && answer.records.size() < kMaxPageRecordCount &&
+         (key.ends_with('/') ? entry->first.starts_with(key) : entry->first == key);
+         ++entry) {
+      add_record(subscriber, entry->first, answer.records);
+    }
   }
   subscriber.link->channel.send_message(answer);
 }

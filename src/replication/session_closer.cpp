@@ -132,9 +132,7 @@ void SessionCloser::advance_sweep(std::size_t max_count) {
 bool SessionCloser::can_finish_task(const HeldLog& log, const Task& task) const {
   if (log.get_consensus().may_lack_entries()) return false;
   return !task.successor || task.is_successor_void ||
-         std::ranges::any_of(task.successor->member_names, [&](const std::string& name) {
-           return std::ranges::count(context_.config.nodes, name, &LogNode::name) > 0;
-         });
+         task.holder_search_time > context_.schedule.get_time() - context_.config.answer_retention;
 }
 
 bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
@@ -155,6 +153,7 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
         now + ((successor || row->state) && !has_client_closed ? context_.config.resume_timeout : 0s);
     task.successor = successor;
     task.is_successor_void = successor && successor->is_takeover();
+    task.holder_search_time = kNever;
   }
   // A later successor gets its full time, or the members would fence each other's resumes for ever.
   if (task.request_epoch == get_successor_epoch(*row) ||
@@ -222,7 +221,19 @@ void SessionCloser::send_queries(const OwnershipId& ownership, Task& task) {
   const TimePoint now = context_.schedule.get_time();
   if (now < task.query_time || query_count_++ >= kMaxSessionQueryCount) return;
   task.query_time = now + PeerTable::kHeartbeatInterval;
-  const std::vector<std::string> names = registry_.locate_members(*task.successor);
+  std::vector<std::string> names = registry_.locate_members(*task.successor);
+  const auto is_in_cluster = [&](const std::string& name) {
+    return context_.nodes.find_node(name) != nullptr;
+  };
+  if (task.holder_search_time != kNever ||
+      std::ranges::none_of(task.successor->member_names, is_in_cluster)) {
+    LogRecordStore& records = context_.records.get_store();
+    task.holder_search_time = records.is_verified() ? std::min(task.holder_search_time, now) : now;
+    const std::uint64_t position = task.successor->first_position & ~Successor::kRemovesRowBit;
+    for (std::string& name : records.look_up_holders(task.successor->log, position)) {
+      if (std::ranges::count(names, name) == 0) names.push_back(std::move(name));
+    }
+  }
   const SessionQuery query{{ownership.incarnation, to_key(ownership), *task.successor}};
   for (const std::string& name : names) {
     Peer& peer = context_.peers.get_peer(name);
@@ -253,9 +264,13 @@ SuccessorReply SessionCloser::make_reply(const SuccessorQuery& query) {
   const std::uint64_t position = successor.first_position & ~Successor::kRemovesRowBit;
   const QueryKind kind = successor.log == context_.incarnation ? QueryKind::kFence : QueryKind::kProbe;
   DeliveryState state = registry_.answer_query(ownership, {position, position}, kind, 0s).state;
+  const bool has_no_table = state == DeliveryState::kPending && registry_.find_log(successor.log) == nullptr;
   if ((state == DeliveryState::kUnknown && registry_.may_have_expired_rows(successor.log)) ||
-      (state == DeliveryState::kNothing && position != successor.first_position)) {
+      (state == DeliveryState::kNothing && position != successor.first_position) || has_no_table) {
     state = history_.find_answer(ownership, {position, position}).state;
+    // Another node may have the entries that this one lacks.
+    reply.lacks_entries = state == DeliveryState::kUnknown && !has_no_table;
+    if (state == DeliveryState::kUnknown) state = DeliveryState::kPending;
   }
   reply.is_replaceable = state == DeliveryState::kNothing;
   if (state == DeliveryState::kPending) reply.is_replaceable.reset();
@@ -274,6 +289,8 @@ void SessionCloser::handle_reply(const SuccessorReply& reply) {
   Task& task = entry->second;
   if (!task.successor || task.successor->epoch != query.successor.epoch) return;
   if (query.successor.group_version > task.successor->group_version) task.successor = query.successor;
+  if (reply.lacks_entries)
+    task.holder_search_time = std::min(task.holder_search_time, context_.schedule.get_time());
   if (!reply.is_replaceable || task.is_successor_void) return;
   task.is_successor_void = *reply.is_replaceable;
   if (!task.is_successor_void) tasks_.erase(entry);

@@ -41,6 +41,8 @@ class SessionCloser {
     TimePoint query_time = TimePoint::min();
     std::optional<Successor> successor;  // The ownership that may have continued it.
     bool is_successor_void = false;
+    // Since when only the holders of its log's chunks can tell whether the successor was activated.
+    TimePoint holder_search_time = kNever;
     bool has_appended_end = false;  // To the ownership itself.
     Epoch claimed_epoch;            // Zero unless this task has proposed a resume and not activated it.
     // After request_end(): the epoch of the row's successor at that time, or zero if it had none.

@@ -53,7 +53,7 @@ class DirectoryTest : public NodeFixture {
 TEST_F(DirectoryTest, DrainMarkSurvivesRestarts) {
   start_cluster(2);
   change_directory({.drain_marks = {{"gateway-0", true}}});
-  ASSERT_EQ(stop_node("gateway-0", SIGTERM), 0);
+  ASSERT_EQ(stop_node("gateway-0", SIGTERM), 0) << nodes_.at("gateway-0").read_errors();
   start_node("gateway-0");
   change_directory({.overrides = {{"alice", "gateway-0"}}});
   exchange_order(log_on("alice"));

@@ -116,6 +116,21 @@ TEST(DrainedQuorumTest, NodeKeepsItsVotesAndIsUnsafeToRemoveWhileAnotherIsDown) 
   EXPECT_TRUE(group.cluster.run_until([&] { return log.is_drained() && !log.is_removal_unsafe(); }));
 }
 
+TEST(DrainedQuorumTest, NodeThatStopsRightAfterItsMarkGivesUpItsVotesFirst) {
+  for (Duration delay = 0us; delay < 6ms; delay += 200us) {
+    SCOPED_TRACE(delay.count());
+    GroupFixture group({.failure_domains = "aaa"});
+    group.workload.end_ownership(group.ownership, EndRecord::Retention::kEndOffset);
+    group.cluster.get_control_plane().set_delay(500us);
+    group.cluster.set_drain_mark(0, true);
+    group.cluster.run_for(delay);
+    ReplicatedLog& log = group.cluster.get_log(0);
+    log.start_close();
+    ASSERT_TRUE(group.cluster.run_until([&] { return log.is_closed(); }));
+    EXPECT_FALSE(log.is_removal_unsafe());
+  }
+}
+
 TEST(DrainedQuorumTest, DrainEndsOnlyInAVerifiedTerm) {
   GroupFixture group({.node_count = 8});
   TestCluster& cluster = group.cluster;

@@ -99,6 +99,27 @@ TEST_P(SessionCloserTest, SettlesASessionAfterTheTargetsRowsHaveExpired) {
   EXPECT_EQ(group.holds_table(group.members[1]), cause != CloseCause::kOwnerLost);
 }
 
+TEST_P(SessionCloserTest, SettlesASessionAfterTheRemovalOfTheTargetsWholeGroup) {
+  HandoffFixture group;
+  TestCluster& cluster = group.cluster;
+  if (is_activated) group.record_at_target(ActivationRecord{});
+  group.set_groups_separated(true);
+  group.end_source(cause);
+  cluster.restart_node(group.target);
+  cluster.run_for(20s);
+  cluster.drops_session_queries = true;
+  group.set_groups_separated(false);
+  for (const std::size_t index : group.target_members) {
+    cluster.set_drain_mark(index, true);
+    ASSERT_TRUE(cluster.run_until([&] { return cluster.get_log(index).is_drained(); }, 1min));
+    ASSERT_TRUE(group.stop_node(index, 10s));
+    cluster.remove_from_directory(index);
+  }
+  cluster.drops_session_queries = false;
+  cluster.run_for(40s);
+  EXPECT_EQ(group.list_session_ends().size(), is_activated ? 0U : 1U);
+}
+
 // Release e07677a removes the row of an ownership that it hands off.
 TEST_P(SessionCloserTest, EndsASessionOnlyIfATargetWithoutSessionRecordsWasNeverActivated) {
   HandoffFixture group(/*target_records_sessions=*/false);

@@ -45,6 +45,9 @@ void Process::send_message(PeerLinkId link, ByteView message) {
 
 // This network has one queue. The simulator's links let other messages overtake these.
 void Process::send_background_message(PeerLinkId link, Bytes message) {
+  if (cluster.drops_session_queries &&
+      std::holds_alternative<replication::SessionQuery>(replication::decode_message(message).value()))
+    return;
   if (cluster.drops_disk_reports &&
       std::holds_alternative<replication::DiskReport>(replication::decode_message(message).value()))
     return;

@@ -116,6 +116,7 @@ class TestCluster {
   std::function<void(Process&, const OwnershipNotice&)> notice_callback;
   std::function<void(Process&)> commit_callback;
   std::function<void(const std::string& text)> event_callback;
+  bool drops_session_queries = false;
   bool drops_disk_reports = false;
 
  private:

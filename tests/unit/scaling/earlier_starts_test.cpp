@@ -5,8 +5,7 @@ namespace hst::replication_test {
 namespace {
 
 constexpr std::size_t kNodeCount = 4;
-// The repair rounds after each start visit every log, so 500 starts would take minutes.
-constexpr std::size_t kEarlierStartCount = 100;
+constexpr std::size_t kEarlierStartCount = 500;
 
 // Node 0, which owns the fixture's connection, keeps running.
 void restart_other_nodes(MeasuredCluster& fixture, std::size_t start_count) {
@@ -19,21 +18,36 @@ void restart_other_nodes(MeasuredCluster& fixture, std::size_t start_count) {
   fixture.settle();
 }
 
-std::uint64_t count_blocks_of_orders(std::size_t start_count) {
+struct Costs {
+  std::uint64_t order_block_count = 0;
+  Work idle_work;
+  Work drain_work;
+};
+
+Costs measure_costs(std::size_t start_count) {
   MeasuredCluster fixture(kNodeCount);
   restart_other_nodes(fixture, start_count);
-  // The median excludes the periodic rounds of the repair, which visit every log.
-  std::vector<std::uint64_t> counts;
-  for (int count = 0; count < 101; ++count) {
-    EXPECT_TRUE(fixture.commit_order());
-    counts.push_back(fixture.take_work().max_block_count);
-  }
-  std::ranges::sort(counts);
-  return counts[counts.size() / 2];
+  Costs costs;
+  for (int count = 0; count < 100; ++count) EXPECT_TRUE(fixture.commit_order());
+  costs.order_block_count = fixture.take_work().max_block_count;
+  fixture.cluster.run_for(1min);
+  costs.idle_work = fixture.take_work();
+  fixture.cluster.get_log(1).set_node_state(LogNodeState::kDraining);
+  fixture.cluster.run_for(5s);
+  EXPECT_TRUE(fixture.cluster.get_log(1).is_drained());
+  costs.drain_work = fixture.take_work();
+  return costs;
 }
 
-TEST(EarlierStartsTest, CommitCostsTheSame) {
-  EXPECT_LE(count_blocks_of_orders(kEarlierStartCount), count_blocks_of_orders(0) * 5 / 4);
+TEST(EarlierStartsTest, OrdersIdleTimeAndAChangeOfMembersCostTheSame) {
+  const Costs expected = measure_costs(0);
+  const Costs actual = measure_costs(kEarlierStartCount);
+  EXPECT_LE(actual.order_block_count, expected.order_block_count * 5 / 4);
+  for (const auto work : {&Costs::idle_work, &Costs::drain_work}) {
+    SCOPED_TRACE(work == &Costs::idle_work ? "idle" : "drain");
+    EXPECT_LE((actual.*work).max_block_count, (expected.*work).max_block_count * 5 / 4);
+    EXPECT_LE((actual.*work).message_count, (expected.*work).message_count * 5 / 4);
+  }
 }
 
 }  // namespace
