@@ -1,7 +1,7 @@
 // The input is a message between members, a command entry, or the state that a member saves.
 #include "consensus/encoding.h"
 #include "consensus/replica.h"
-#include "log_group/tombstones.h"
+#include "log_group/tombstone.h"
 #include "log_repair/chunk_transfer.h"
 #include "tests/fuzz/round_trip.h"
 
