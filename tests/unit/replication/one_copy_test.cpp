@@ -66,7 +66,7 @@ TEST(OneCopyTest, DrainMovesTheLogToAnotherNode) {
   EXPECT_EQ(
       group.workload.query_process(group.cluster.get_process(members[1]), group.ownership, QueryKind::kFence),
       make_delivered(100));
-  group.workload.check_disks({members[1]});
+  group.workload.check_disks({1, 2});
 }
 
 }  // namespace
