@@ -376,9 +376,11 @@ void EmbeddedControlPlane::damage_store(StoreDamage damage) {
   if (self.operator_party) self.publish_nodes();
 }
 
-controller::View EmbeddedControlPlane::read_store() const {
+controller::View EmbeddedControlPlane::read_store(const std::string& prefix) const {
   controller::View view;
-  for (const auto& [key, text] : implementation_->store.get_records()) {
+  const auto& records = implementation_->store.get_records();
+  for (const auto& [key, text] : std::ranges::subrange(records.lower_bound(prefix), records.end())) {
+    if (!key.starts_with(prefix)) break;
     if (!text.empty()) view.records[key] = controller::decode_record(text);
   }
   return view;

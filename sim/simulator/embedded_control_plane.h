@@ -62,7 +62,8 @@ class EmbeddedControlPlane {
   void take_snapshot();
   // Also kills the controller.
   void damage_store(StoreDamage damage);
-  controller::View read_store() const;
+  // The records whose keys start with `prefix`.
+  controller::View read_store(const std::string& prefix = {}) const;
 
  private:
   class Implementation;

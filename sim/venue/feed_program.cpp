@@ -28,7 +28,9 @@ void FeedProgram::read_records() {
   const EmbeddedControlPlane& control_plane = process_.get_environment().control_plane;
   client_->set_controller_reachable(control_plane.is_controller_running());
   if (!control_plane.is_controller_running()) return;
-  controller::RecordMap changes = control_plane.read_store().records;
+  controller::RecordMap changes;
+  for (const std::string& prefix : controller::list_feed_prefixes())
+    changes.merge(control_plane.read_store(prefix).records);
   std::erase_if(changes, [&](const auto& entry) {
     return std::exchange(records_[entry.first], entry.second) == entry.second;
   });

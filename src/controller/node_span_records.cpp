@@ -9,11 +9,10 @@ namespace hst::controller {
 NodeSpanRecords::NodeSpanRecords(NodeClient& client) : client_(client) {
   add_span_changes(client.get_client().get_view().records, update_);
   was_verified_ = client.get_client().is_verified();
-  client.add_apply_listener(
-      [this](const RecordMap& changes) {
-has_changes_ |= add_span_changes(changes, update_);
-was_verified_ |= client_.get_client().is_verified();
-});
+  client.add_apply_listener([this](const RecordMap& changes) {
+    has_changes_ |= add_span_changes(changes, update_);
+    was_verified_ |= client_.get_client().is_verified();
+  });
 }
 
 bool NodeSpanRecords::has_update() const {

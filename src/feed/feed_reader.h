@@ -146,6 +146,8 @@ class FeedReader {
   std::optional<ReadProgress> measure_progress();
   bool knows_all_logs() const { return table_.knows_all_logs() && finished_logs_.is_verified(); }
   void update_catch_up();
+  // A suffix for a blocker. Empty if all are reachable.
+  std::string describe_members(Incarnation id) const;
   std::optional<std::string> describe_blocker(Incarnation id, const ActiveLog& log) const;
   std::optional<std::string> describe_unavailable_entry(Incarnation id, const ActiveLog& log) const;
 

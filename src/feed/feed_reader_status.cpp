@@ -83,6 +83,14 @@ FeedStatus FeedReader::get_status() const {
   return status;
 }
 
+std::string FeedReader::describe_members(Incarnation id) const {
+  std::set<std::string> names;
+  for (const std::string& name : table_.get_log(id).member_names) {
+    if (nodes_.is_unreachable(name)) names.insert(name);
+  }
+  return names.empty() ? "" : fmt::format("; its group has the unreachable nodes {}", fmt::join(names, ", "));
+}
+
 // The text stays the same for as long as the blocker does.
 std::optional<std::string> FeedReader::describe_blocker(Incarnation id, const ActiveLog& log) const {
   const FetchedEntry* entry = log.fetcher.get_first_entry();
@@ -111,7 +119,7 @@ std::optional<std::string> FeedReader::describe_unavailable_entry(Incarnation id
   const LogView& view = table_.get_log(id);
   if (is_log_missing(id)) {
     if (may_be_missing(id)) return std::nullopt;
-    if (!nodes_.list_unreachable_nodes().empty()) return "no reachable node holds it";
+    if (!nodes_.list_unreachable_nodes().empty()) return "no reachable node holds it" + describe_members(id);
     return "it is missing on every node, so disks were lost, removed or restored from a backup that is older "
            "than the cursor; restore the consumer too, or skip the missing records";
   }
@@ -122,7 +130,8 @@ std::optional<std::string> FeedReader::describe_unavailable_entry(Incarnation id
                        index < view.expired_index ? "retention has removed" : "no reachable node holds",
                        index);
   }
-  if (!table_.covers_log(id)) return "no quorum of its group is reachable, so its end is unknown";
+  if (!table_.covers_log(id))
+    return "no quorum of its group is reachable, so its end is unknown" + describe_members(id);
   if (index >= view.get_committed_index() && index < table_.get_saved_index(id))
     return fmt::format("its group has not decided whether entry {} is committed", index);
   return std::nullopt;

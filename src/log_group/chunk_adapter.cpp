@@ -24,7 +24,8 @@ std::optional<storage::ChunkHost::OpenGeneration> ChunkAdapter::find_open_genera
 }
 
 std::vector<std::string> ChunkAdapter::list_log_members(Incarnation log) const {
-  if (const HeldLog* held_log = registry_.find_log(log)) return held_log->get_generation().list_member_names();
+  if (const HeldLog* held_log = registry_.find_log(log))
+    return held_log->get_generation().list_member_names();
   std::vector<std::string> names;
   if (const LogRecord* record = context_.config.log_records->find_log(log)) {
     for (const LogRecordMember& member : record->members) names.push_back(member.name);

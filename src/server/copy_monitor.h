@@ -11,7 +11,8 @@ class CopyMonitor {
  public:
   explicit CopyMonitor(const ReplicatedLog& log) : log_(log) {}
 
-  // Whether the remaining work has not shrunk, and nothing was sent, during at least `timeout`. The first call starts that time.
+  // Whether the remaining work has not shrunk, and nothing was sent, during at least `timeout`. The first
+  // call starts that time.
   bool poll_stall(TimePoint now, Duration timeout) {
     if (now < next_sample_time_) return false;
     const std::uint64_t previous_count = std::exchange(missing_count_, log_.count_missing_copies());

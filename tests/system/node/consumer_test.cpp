@@ -173,10 +173,13 @@ TEST_F(ConsumerTest, RestoredBackupHasItsRecordsAndBlocksALaterCursor) {
   place_order("bob");
   ASSERT_EQ(run_command({"log", "--cursor-file", get_path("cursor")}).exit_status, 0);
   restart_cluster([&] {
+    controller_process_.reset();
+    remove_all(cluster_.controllers.front().log_directory);
     for (const ClusterNode& node : cluster_.nodes) {
       remove_all(node.log_directory);
       copy(get_path("backup-" + node.name), node.log_directory);
     }
+    start_controller();
   });
   const std::string new_order = place_order("carol");
   const ProgramResult result = run_command({"log", "--raw"});

@@ -251,7 +251,7 @@ TEST_F(LogTest, FeedIsIncompleteWithoutTheNodesThatTradedAlone) {
   start_nodes({"admission-0", "gateway-1", "gateway-2"});
   const ProgramResult result = run_command({"log", "--timeout", "3s"});
   EXPECT_EQ(result.exit_status, 1);
-  EXPECT_THAT(result.errors, HasSubstr("records may exist only on the unreachable nodes gateway-0"));
+  EXPECT_THAT(result.errors, HasSubstr("its group has the unreachable nodes gateway-0"));
 
   stop_node("admission-0", SIGKILL);
   EXPECT_EQ(run_command({"ctl", "drain", "admission-0", "gateway-0"}).exit_status, 1);
