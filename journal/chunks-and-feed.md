@@ -60,7 +60,8 @@ The ordering by offsets and the rules for skipped logs stay. Links still expire,
 ## Wrong guesses
 
 - I first let a new log be read before the cursor's sum had matched. A log that is registered again after a rollback gets a new serial, so it would have been read twice.
-- With one copy I expected a verified term to suffice. But it tolerates one absent domain, and that node is the only witness of its logs.
+- With one copy I first required every node to be reachable, because a verified term tolerates one absent domain, and that node is the only witness of its logs. A drained and stopped node then blocked `hst log`.
+  The rule protected only against an old store together with an absent node, which one copy does not promise to survive, so it went.
 
 ## Open
 

@@ -19,10 +19,9 @@ struct FeedLogUpdate {
 
 class FeedClient {
  public:
-  // `endpoint` has an operator's or a consumer's credentials, and must outlive the client. `replica_count` is
-  // the cluster's. Throws Error if `options` are invalid.
-  FeedClient(Endpoint& endpoint, const FeedOptions& options, std::size_t replica_count,
-             FeedCallback callback);
+  // `endpoint` has an operator's or a consumer's credentials, and must outlive the client.
+  // Throws Error if `options` are invalid.
+  FeedClient(Endpoint& endpoint, const FeedOptions& options, FeedCallback callback);
   ~FeedClient();
 
   // All nodes of the cluster.

@@ -11,9 +11,7 @@ void FeedProgram::start_consumer() {
   stop_consumer();
   const FeedOptions options{.cursor = cursor_,
                             .event_callback = std::bind_front(&FeedProgram::verify_event, this)};
-  const HostConfig& config = process_.get_environment().servers.front()->get_config();
-  client_.emplace(endpoint_, options, config.replication.replica_count,
-                  std::bind_front(&FeedProgram::verify_record, this));
+  client_.emplace(endpoint_, options, std::bind_front(&FeedProgram::verify_record, this));
   std::map<std::string, SocketAddress> addresses;
   for (const Host* node : process_.get_environment().servers)
     addresses[node->get_name()] = node->get_target().public_address;

@@ -25,7 +25,7 @@ class Feed::Implementation {
         endpoint_(make_operator_endpoint_config(cluster_, credentials_), read_clock()),
         driver_(loop, endpoint_, make_client_socket_config(cluster_.nodes),
                 [this](const Event& event) { handle_event(event); }),
-        client_(endpoint_, options, cluster_.settings.replica_count, std::move(callback)),
+        client_(endpoint_, options, std::move(callback)),
         directory_(
             loop, cluster_,
             {.credentials = credentials_,

@@ -15,9 +15,8 @@ constexpr int kMinAttemptPollCount = 8;
 
 class FeedClient::Implementation {
  public:
-  Implementation(Endpoint& endpoint, const FeedOptions& options, std::size_t replica_count,
-                 FeedCallback callback)
-      : endpoint_(endpoint), reader_(options, replica_count, std::move(callback)) {}
+  Implementation(Endpoint& endpoint, const FeedOptions& options, FeedCallback callback)
+      : endpoint_(endpoint), reader_(options, std::move(callback)) {}
   ~Implementation() {
     for (const auto& [handle, name] : node_names_) (void)endpoint_.abort(handle);
   }
@@ -107,10 +106,8 @@ class FeedClient::Implementation {
   TimePoint poll_time_ = TimePoint::min();
 };
 
-FeedClient::FeedClient(Endpoint& endpoint, const FeedOptions& options, std::size_t replica_count,
-                       FeedCallback callback)
-    : implementation_(
-          std::make_unique<Implementation>(endpoint, options, replica_count, std::move(callback))) {}
+FeedClient::FeedClient(Endpoint& endpoint, const FeedOptions& options, FeedCallback callback)
+    : implementation_(std::make_unique<Implementation>(endpoint, options, std::move(callback))) {}
 FeedClient::~FeedClient() = default;
 
 void FeedClient::set_nodes(const std::map<std::string, SocketAddress>& addresses, TimePoint now) {

@@ -38,13 +38,13 @@ void set_cursor_selection(FeedCursor& cursor, const FeedOptions& options) {
 
 }  // namespace
 
-FeedReader::FeedReader(const FeedOptions& options, std::size_t replica_count, FeedCallback callback)
+FeedReader::FeedReader(const FeedOptions& options, FeedCallback callback)
     : subscription_(make_subscription(options)),
       skips_missing_records_(options.skip_missing_records),
       callback_(std::move(callback)),
       event_callback_(options.event_callback),
       nodes_(subscription_),
-      table_(nodes_, replica_count),
+      table_(nodes_),
       cursor_(options.cursor),
       has_start_(cursor_ != FeedCursor{}) {
   if (options.share_index >= options.share_count || options.account.size() > UINT8_MAX) {

@@ -17,7 +17,7 @@ class FeedReader {
   static constexpr Duration kPollInterval = std::chrono::milliseconds{50};
 
   // Throws Error if `options` are invalid.
-  FeedReader(const FeedOptions& options, std::size_t replica_count, FeedCallback callback);
+  FeedReader(const FeedOptions& options, FeedCallback callback);
   FeedReader(const FeedReader&) = delete;
   FeedReader& operator=(const FeedReader&) = delete;
 

@@ -150,15 +150,6 @@ std::uint64_t LogTable::get_saved_index(Incarnation log) const {
   return index;
 }
 
-// With one copy, a log's owner is the only witness of its record, and the only node that can import it.
-std::vector<std::string> LogTable::list_required_nodes() const {
-  return replica_count_ == 1 ? nodes_.list_unreachable_nodes() : std::vector<std::string>{};
-}
-
-bool LogTable::knows_all_logs() const {
-  return is_verified_ && unrecorded_logs_.empty() && list_required_nodes().empty();
-}
-
 std::vector<std::string> LogTable::describe_unknown_logs() const {
   std::vector<std::string> reasons;
   if (!is_verified_) {
@@ -168,9 +159,6 @@ std::vector<std::string> LogTable::describe_unknown_logs() const {
   }
   for (const Incarnation log : unrecorded_logs_)
     reasons.push_back(fmt::format("log {:016x}: no controller has sent its record", log.get_value()));
-  if (const std::vector<std::string> names = list_required_nodes(); !names.empty())
-    reasons.push_back(
-        fmt::format("records may exist only on the unreachable nodes {}", fmt::join(names, ", ")));
   return reasons;
 }
 

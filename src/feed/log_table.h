@@ -43,8 +43,7 @@ struct LogView {
 class LogTable {
  public:
   // `nodes` must outlive the table.
-  LogTable(const NodeChannels& nodes, std::size_t replica_count)
-      : nodes_(nodes), replica_count_(replica_count) {}
+  explicit LogTable(const NodeChannels& nodes) : nodes_(nodes) {}
 
   void apply_update(const FeedLogUpdate& update);
   void set_end(Incarnation log, const LogEnd& end) { logs_[log].end = end; }
@@ -63,16 +62,14 @@ class LogTable {
 
   bool is_verified() const { return is_verified_; }
   // Whether the records list every log that had a commit before the last round.
-  bool knows_all_logs() const;
+  bool knows_all_logs() const { return is_verified_ && unrecorded_logs_.empty(); }
   // Why not.
   std::vector<std::string> describe_unknown_logs() const;
 
  private:
   void update_unrecorded_logs(Incarnation log);
-  std::vector<std::string> list_required_nodes() const;
 
   const NodeChannels& nodes_;
-  const std::size_t replica_count_;
   std::map<Incarnation, LogView> logs_;
   std::map<std::string, std::set<Incarnation>> reported_logs_;  // By node.
   std::map<Incarnation, std::string> writer_names_;

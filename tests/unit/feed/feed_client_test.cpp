@@ -26,7 +26,7 @@ TEST(FeedClientTest, SlowConsumerCompletesItsHandshakeWithARestartedNode) {
   const SocketAddress node_address = parse_address("127.0.0.1:2");
   Endpoint consumer(make_config({PeerRole::kClient, "consumer"}), now);
   Endpoint node(make_config({PeerRole::kServer, "gateway"}), now);
-  FeedClient client(consumer, {}, /*replica_count=*/1, [](const FeedRecord&) {});
+  FeedClient client(consumer, {}, [](const FeedRecord&) {});
   client.set_nodes({{"gateway", node_address}}, now);
 
   bool has_request = false;

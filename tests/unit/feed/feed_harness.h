@@ -187,7 +187,7 @@ struct FeedHarness {
 
   void start_consumer(const FeedOptions& options = {}) {
     for (auto& [name, node] : nodes) node.session.reset();
-    reader.emplace(options, is_replicated ? 3 : 1, [this](const FeedRecord& record) {
+    reader.emplace(options, [this](const FeedRecord& record) {
       received[std::string(record.account)] += to_text(record.data);
       if (record_observer) record_observer(record);
       if (record_callback) record_callback();

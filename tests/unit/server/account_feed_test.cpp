@@ -41,7 +41,7 @@ class AccountFeedTest : public AccountTest {
 
   // Appends to `text`, and updates the cursor of `options`. Returns whether the consumer has caught up.
   bool read_feed(FeedOptions& options, Duration duration, std::string& text) {
-    feed::FeedReader reader(options, 3, [&](const FeedRecord& record) { text += to_text(record.data); });
+    feed::FeedReader reader(options, [&](const FeedRecord& record) { text += to_text(record.data); });
     feed::ConsumerTable consumers;
     std::map<std::string, feed::FeedSession> sessions;
     std::set<std::string> names;
