@@ -127,6 +127,18 @@ TEST_F(LinkKeyIssuerTest, RestartedNodeUsesCertificatesUntilItHasNewKeys) {
   EXPECT_TRUE(open_link(0, 1));
 }
 
+TEST_F(LinkKeyIssuerTest, NodeWhoseLinkHasEndedGetsNoFurtherKeys) {
+  constexpr std::size_t kEndedNodeCount = 20;
+  start_cluster({.node_count = kEndedNodeCount + 2});
+  for (std::size_t node = 0; node < kEndedNodeCount; ++node) request_keys(node);
+  simulation_.run_for(1s);
+  for (std::size_t node = 0; node < kEndedNodeCount; ++node) get_node(node).kill_process();
+  simulation_.run_for(60s);
+  for (const std::size_t node : {kEndedNodeCount, kEndedNodeCount + 1}) request_keys(node);
+  simulation_.run_for(1s);
+  EXPECT_TRUE(open_link(kEndedNodeCount, kEndedNodeCount + 1));
+}
+
 TEST_F(ControlPlaneTest, CommandSucceedsRightAfterACrashOfTheController) {
   start_cluster();
   get_controller().crash_process(10ms);
