@@ -93,4 +93,5 @@ def test_archived_chunks_have_every_order_and_can_be_restored(cluster: Cluster) 
     cluster.start_nodes()
     cluster.wait_for_replication()
     time.sleep(1)
-    assert cluster.check_hst("log", "--name", "gateway-0", "--raw") == data
+    output = cluster.check_hst("log", "--name", "gateway-0", "--raw")
+    assert output == data, (len(output), sorted(path.name for path in directory.iterdir()))
