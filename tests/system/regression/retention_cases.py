@@ -35,18 +35,13 @@ def test_lower_retention_frees_space_before_first_write(cluster: Cluster) -> Non
     first_chunk = max(directory.glob("chunk-*"), key=lambda path: path.stat().st_size)
     with contextlib.suppress(OSError):
         (directory / "filler").write_bytes(bytes(32 << 20))
-    require_value(
-        cluster.start_node("gateway-0").wait_for_exit() == 1,
-        "the node starts on a full disk",
-    )
+    require_value(cluster.start_node("gateway-0").wait_for_exit() == 1, "the node starts on a full disk")
     time.sleep(2)
     cluster.settings["log_retention"] = "1s"
     cluster.write_files()
     node = cluster.start_node("gateway-0")
     wait_until(lambda: node.has_exited() or not first_chunk.exists())
-    assert not first_chunk.exists() and wait_until(
-        lambda: cluster.is_ready("gateway-0")
-    ), node.errors
+    assert not first_chunk.exists() and wait_until(lambda: cluster.is_ready("gateway-0")), node.errors
 
 
 @register_case
@@ -56,15 +51,11 @@ def test_start_frees_space_without_a_controller(cluster: Cluster) -> None:
     cluster.stop_controllers()
     chunks = list(directory.glob("chunk-*"))
     require_value(len(chunks) >= 3, "the node has too few chunks")
-    (directory / "filler").write_bytes(
-        bytes(shutil.disk_usage(directory).free - (800 << 10))
-    )
+    (directory / "filler").write_bytes(bytes(shutil.disk_usage(directory).free - (800 << 10)))
     time.sleep(2)
     cluster.settings["log_retention"] = "1s"
     cluster.write_files()
-    node = cluster.start_process(
-        "hst", "node", "--cluster", cluster.file, "--name", "gateway-0"
-    )
+    node = cluster.start_process("hst", "node", "--cluster", cluster.file, "--name", "gateway-0")
     assert wait_until(lambda: not any(path.exists() for path in chunks)), node.errors
 
 
