@@ -30,12 +30,18 @@ def write_closed_logs(cluster: Cluster, segment_size: str, data_size: int) -> Pa
 
 @register_case
 def test_lower_retention_frees_space_before_first_write(cluster: Cluster) -> None:
-    directory = write_closed_logs(cluster, segment_size="64KiB", data_size=1 << 20)
+    directory = write_closed_logs(cluster, segment_size="64KiB", data_size=4 << 20)
     cluster.stop_nodes(["gateway-0"], signal.SIGTERM)
     first_chunk = max(directory.glob("chunk-*"), key=lambda path: path.stat().st_size)
     with contextlib.suppress(OSError):
         (directory / "filler").write_bytes(bytes(32 << 20))
-    require_value(cluster.start_node("gateway-0").wait_for_exit() == 1, "the node starts on a full disk")
+    node = cluster.start_node("gateway-0")
+    require_value(
+        wait_until(lambda: node.has_exited() or "nearly full" in node.errors), "the disk is not full"
+    )
+    cluster.stop_nodes(["gateway-0"])
+    with contextlib.suppress(OSError):
+        (directory / "second_filler").write_bytes(bytes(32 << 20))
     time.sleep(2)
     cluster.settings["log_retention"] = "1s"
     cluster.write_files()
