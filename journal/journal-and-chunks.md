@@ -1,6 +1,6 @@
 # Proposal: the journal and chunks
 
-**Status.** Nothing here is built or measured. Sizes are calculated from the order path's profile: 409 bytes of records for an order of 161. The rules K and T are those of
+**Status.** This is the proposal as it was written; [journal-format.md](journal-format.md) says what was built. Sizes are calculated from the order path's profile: 409 bytes of records for an order of 161. The rules K and T are those of
 [checkpoint-model.md](checkpoint-model.md), and L, S and R those of [controller-model.md](controller-model.md). The sector format has no model.
 
 ## Problem
