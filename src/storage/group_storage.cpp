@@ -108,7 +108,7 @@ void GroupStorage::append_lazy_item(const auto& item) {
 
 void GroupStorage::open_generation(GenerationId id, std::uint64_t begin_index,
                                    const std::vector<std::string>& member_names) {
-  journal_.append_item(journal::OpenItem{id, begin_index, member_names.front()});
+  journal_.append_item(journal::OpenItem{id, begin_index, member_names.front(), member_names.size() > 1});
 }
 
 void GroupStorage::save_state(GenerationId id, ByteView state) {

@@ -15,6 +15,7 @@ struct RecoveredGeneration {
   std::vector<Entry> entries;      // From `begin_index` on. After damage a prefix, as on an old disk.
   std::map<std::uint64_t, Entry> later_entries;  // The committed ones after that damage, by index.
   std::string owner_name;
+  bool has_other_members = true;
 };
 
 }  // namespace hst::storage

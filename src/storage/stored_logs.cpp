@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include "hst/error.h"
+#include "storage/chunks/chunk_boundary.h"
 #include "storage/chunks/chunk_catalog.h"
 #include "storage/live_writer.h"
 #include "storage/unreplicated_logs.h"
@@ -25,6 +26,13 @@ std::optional<std::string> read_owner_name(std::vector<StoredRange>& ranges) {
       return std::exchange(file->reader, std::nullopt)->get_owner_name();
   }
   return std::nullopt;
+}
+
+// The next generation may then have other members.
+bool ends_with_close(const RecoveredGeneration& generation) {
+  if (generation.entries.empty()) return false;
+  const Entry& last = generation.entries.back();
+  return last.kind == kCommandEntryKind && !last.data.empty() && last.data.front() == kCloseCommandType;
 }
 
 std::string describe_copy(const LogFileSystem& file_system) {
@@ -119,7 +127,7 @@ void StoredLogs::add_directory(LogFileSystem& file_system) {
     if (entry == logs_.end()) continue;
     StoredLog& log = entry->second;
     log.is_own = true;
-    log.is_complete |= log.is_unreplicated && journal.history.has_all_batches(log.log);
+    log.is_complete |= log.is_only_on_owner && journal.history.has_all_batches(log.log);
     log.process_index = process_count_++;
   }
   for (auto& [id, log] : logs_) {
@@ -171,6 +179,7 @@ void StoredLogs::add_generation(const RecoveredGeneration& generation) {
   StoredLog& log = get_log(id.log);
   log.owner_name = generation.owner_name;
   log.is_unreplicated = id.number == 0;
+  log.is_only_on_owner = !generation.has_other_members && !ends_with_close(generation);
   ChunkWriter* chunk = nullptr;
   const auto add_entry = [&](std::uint64_t index, const Entry& entry) {
     if (index < log.floor) return;

@@ -37,8 +37,9 @@ struct StoredLog {
   std::optional<std::string> owner_name;  // Empty if no entry is left. An empty name is a DeliveryLog.
   bool is_own = false;                    // Its owner's directory is among those that were read.
   bool is_unreplicated = false;
-  bool is_live = false;      // Its owner is running.
-  bool is_complete = false;  // It is unreplicated, and its killed writer's journal has all its last entries.
+  bool is_live = false;           // Its owner is running.
+  bool is_only_on_owner = false;  // Its last generation has no other member.
+  bool is_complete = false;       // In addition, its killed writer's journal has all its last entries.
   std::uint64_t floor = 0;
   std::uint64_t end_index = 0;  // Zero if only a seal can tell.
   std::uint64_t min_end_index = 0;

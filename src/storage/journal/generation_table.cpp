@@ -53,7 +53,8 @@ void GenerationTable::apply_item(const Item& item, BatchAddress address) {
                    });
                  },
                  [&](const OpenItem& open) {
-                   const OpenGeneration generation{open.generation, std::string(open.owner_name)};
+                   const OpenGeneration generation{open.generation, std::string(open.owner_name),
+                                                   open.has_other_members};
                    release_entries_before(generations_.try_emplace(generation.id, generation).first->second,
                                           open.begin_index);
                  },

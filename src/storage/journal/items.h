@@ -30,8 +30,10 @@ struct OpenItem {
   static constexpr std::uint8_t kType = 3;
   GenerationId generation;
   std::uint64_t begin_index = 0;
-  std::string_view owner_name;  // Of the log's node. It has no effect on an open generation.
-  HST_WIRE_FIELDS(generation, begin_index, owner_name)
+  // For readers of the directory. They have no effect on an open generation.
+  std::string_view owner_name;
+  bool has_other_members = true;
+  HST_WIRE_FIELDS(generation, begin_index, owner_name, has_other_members)
 };
 
 struct StateItem {
@@ -65,13 +67,14 @@ struct EntryRun {
 struct OpenGeneration {
   GenerationId id;
   std::string owner_name;
+  bool has_other_members = true;
   std::uint64_t begin_index = 0;
   std::uint64_t commit_index = 0;
   Bytes state;
   std::vector<EntryRun> runs;  // In ascending order. Only damage leaves gaps.
 
   std::uint64_t get_end_index() const { return runs.empty() ? begin_index : runs.back().range.end; }
-  HST_WIRE_FIELDS(id, owner_name, begin_index, commit_index, state, runs)
+  HST_WIRE_FIELDS(id, owner_name, has_other_members, begin_index, commit_index, state, runs)
 };
 
 // The first item of each use. It replaces all that earlier uses have said, except their entries.

@@ -219,6 +219,7 @@ class JournalReader {
     }
     entries.erase(entries.lower_bound(generation.commit_index), entries.end());
     recovered.owner_name = generation.owner_name;
+    recovered.has_other_members = generation.has_other_members;
     recovered.later_entries = std::move(entries);
     result_.table.truncate_generation(generation.id, end_index);
     recovered.commit_index = generation.commit_index;

@@ -182,6 +182,20 @@ TEST_F(GroupStorageTest, ReplayOfOwnLogWithoutSealHasAnUncertainEnd) {
   EXPECT_THAT(replay_text(disk).uncertain_ends, ElementsAre(HasSubstr("not sealed")));
 }
 
+TEST_F(GroupStorageTest, KilledSoleMemberHasItsWholeLogUnlessItsDirectoryIsACopy) {
+  restart_storage();
+  const GenerationId id{group->get_incarnation(), 1};
+  group->open_generation(id, 0, {name});
+  append_each_byte(id, 0, "ab");
+  group->mark_committed(id, 2);
+  group->flush_changes();
+  group.reset();
+  EXPECT_EQ(replay_text(disk).text, "ab");
+  EXPECT_THAT(replay_text(disk).uncertain_ends, IsEmpty());
+  disk.restore_snapshot(disk.take_snapshot());
+  EXPECT_THAT(replay_text(disk).uncertain_ends, testing::Contains(HasSubstr("copied")));
+}
+
 TEST_F(GroupStorageTest, IdleGenerationAndCompletePassAreAskedToRewrite) {
   open_first_generation();
   group->save_state(kFirst, to_bytes("vote"));
