@@ -229,8 +229,10 @@ TEST(MembershipTest, PausedOwnerRegainsItsLogFromOtherMembers) {
     group.cluster.run_for(5s);
     group.cluster.get_process(0).is_paused = false;
     EXPECT_TRUE(group.wait_for_acknowledgement(1s));
-    EXPECT_TRUE(group.wait_for_full_replication());
-    EXPECT_EQ(group.cluster.list_members(0), group.members);
+    // The change of members waits for the owner's new link to the controller.
+    EXPECT_TRUE(group.cluster.run_until([&] {
+      return group.cluster.is_fully_replicated() && group.cluster.list_members(0) == group.members;
+    }));
   }
 }
 
