@@ -1,9 +1,11 @@
 #include "apps/log/log_command.h"
 
+#include <algorithm>
 #include <csignal>
 
 #include "apps/log/feed_printer.h"
 #include "hst/cluster_file.h"
+#include "hst/controller_store.h"
 #include "hst/delivery_log.h"
 #include "hst/log_payload.h"
 #include "support/errors.h"
@@ -18,7 +20,16 @@ struct LogArguments : FeedArguments {
   bool is_hex = false;
 };
 
+// A damaged view must not keep the intact records from the operator.
+std::vector<Incarnation> list_expected_logs(const ClusterNode& node) try {
+  return list_retained_own_logs(node);
+} catch (const Error& error) {
+  log_warning("cannot tell which logs the node has written", {{"error", error.what()}});
+  return {};
+}
+
 int print_node_log(const ClusterNode& node, std::string_view account, RecordPrinter& printer) {
+  const std::vector<Incarnation> expected_logs = list_expected_logs(node);
   ReplaySummary summary = replay_delivery_log(node.log_directory, [&](const ReplayedRecord& record) {
     if (!record.node_name.empty() && record.node_name != node.name) {
       throw Error(ErrorKind::kStorage, fmt::format("log_directory={} has the log of {}, not of {}",
@@ -34,6 +45,12 @@ int print_node_log(const ClusterNode& node, std::string_view account, RecordPrin
   if (!summary.has_own_log)
     summary.uncertain_ends.push_back(
         fmt::format("log_directory={} has no log of {}", node.log_directory.string(), node.name));
+  std::ranges::sort(summary.logs);
+  for (const Incarnation log : expected_logs) {
+    if (!std::ranges::binary_search(summary.logs, log))
+      summary.uncertain_ends.push_back(fmt::format(
+          "log {:016x} is not on this disk; omit --name to read it from other nodes", log.get_value()));
+  }
   if (summary.is_prefix_removed) log_warning("retention has removed the oldest records");
   for (const std::string& detail : summary.warnings)
     log_warning("later records can exist", {{"detail", detail}});

@@ -8,4 +8,8 @@ namespace hst {
 // with etcd, which need not be running yet, or if the store exists. Throws Error.
 void create_controller_store(const ClusterConfig& cluster);
 
+// The logs that `node` has written and that may have unexpired records, according to the controller's records
+// in its log_directory. The node may be running. Throws Error.
+std::vector<Incarnation> list_retained_own_logs(const ClusterNode& node);
+
 }  // namespace hst

@@ -105,6 +105,8 @@ struct ReplaySummary {
   std::vector<std::string> uncertain_ends;
   // Circumstances in which later records can exist elsewhere, although nothing indicates that they do.
   std::vector<std::string> warnings;
+  // Those of which it has found an entry or a running writer. The messages say nothing of any other log.
+  std::vector<Incarnation> logs;
 };
 
 // Calls `callback` for every retained, committed record that the directory's node delivered itself, in append

@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "controller/feed_records.h"
 #include "controller/term_keeper.h"
+#include "controller/view_saver.h"
 #include "hst/cluster_credentials.h"
 #include "metadata/etcd_database.h"
 #include "metadata/sqlite_database.h"
@@ -62,6 +64,19 @@ ImportedStore read_released_store(const ClusterConfig& cluster) {
         cluster.etcd.value().prefix, cluster.path.string());
   }
   return store;
+}
+
+std::vector<Incarnation> list_retained_own_logs(const ClusterNode& node) {
+  controller::SavedView saved;
+  controller::read_saved_view(*open_sqlite_database(node.log_directory / controller::kViewFileName), saved);
+  FeedLogUpdate update = controller::decode_feed_update(saved.view.records, /*is_verified=*/false);
+  std::vector<Incarnation> logs;
+  for (const LogRecord& record : update.records) {
+    const bool has_no_records =
+        record.end_index > 0 && (record.end_position == 0 || update.floors[record.log] >= record.end_index);
+    if (record.get_owner_name() == node.name && !has_no_records) logs.push_back(record.log);
+  }
+  return logs;
 }
 
 void create_controller_store(const ClusterConfig& cluster) {

@@ -17,8 +17,6 @@
 namespace hst {
 namespace {
 
-constexpr std::string_view kViewFileName = "view.db";
-
 OwnedDescriptor lock_log_directory(const std::filesystem::path& path) {
   using std::filesystem::perms;
   // The log keeps the mode of a directory that exists.
@@ -114,7 +112,7 @@ void DirectoryWatcher::start_node_client(std::vector<controller::ControllerAddre
 controller::SavedView DirectoryWatcher::open_view() {
   view_lock_ = lock_log_directory(config_.node->log_directory);
   remove_abandoned_temporary_files(config_.node->log_directory);
-  const std::filesystem::path path = config_.node->log_directory / kViewFileName;
+  const std::filesystem::path path = config_.node->log_directory / controller::kViewFileName;
   std::array<std::uint8_t, sizeof(std::uint64_t)> incarnation{};
   fill_random(incarnation);
   const auto open_file = [&] {

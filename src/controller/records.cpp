@@ -70,13 +70,14 @@ NodeRecord decode_node(std::string_view name, std::string_view value) {
 }
 
 std::string encode_process(const ProcessRecord& record) {
-  return fmt::format("{} {} {} {} {}", record.start_count, record.incarnation, record.disk_epoch, record.replaced_incarnation,
-                     record.program_version);
+  return fmt::format("{} {} {} {} {}", record.start_count, record.incarnation, record.disk_epoch,
+                     record.replaced_incarnation, record.program_version);
 }
 
 ProcessRecord decode_process(std::string_view value) {
   FieldReader reader{value};
-  return {reader.read_number(), reader.read_number(), reader.read_number(), reader.read_number(), reader.get_remainder()};
+  return {reader.read_number(), reader.read_number(), reader.read_number(), reader.read_number(),
+          reader.get_remainder()};
 }
 
 std::string_view View::get_value(std::string_view key) const {

@@ -74,7 +74,8 @@ struct ProcessRecord {
   std::uint64_t incarnation = 0;
   // The last incarnation whose disk lacked the one that was recorded before it. Zero if none did.
   std::uint64_t disk_epoch = 0;
-  // The last incarnation before one with an empty disk. A node that has started without its volume returns to it.
+  // The last incarnation before one with an empty disk. A node that has started without its volume returns to
+  // it.
   std::uint64_t replaced_incarnation = 0;
   std::string program_version;
 };

@@ -22,9 +22,7 @@ void require_success(const StoreResult& result, ErrorKind error_kind) {
 
 }  // namespace
 
-// The head's term counts the node's starts, and its term ID is the incarnation.
-SavedView open_saved_view(MetadataDatabase& database, std::uint64_t incarnation) {
-  SavedView saved;
+std::optional<MetadataHead> read_saved_view(MetadataDatabase& database, SavedView& saved) {
   std::optional<MetadataHead> head;
   for (RecordQuery query{.max_record_count = 10 * kMaxPageRecordCount};;) {
     const StoreResult page = database.read_records(query);
@@ -44,6 +42,13 @@ SavedView open_saved_view(MetadataDatabase& database, std::uint64_t incarnation)
     if (!page.next_key) break;
     query.first_key = *page.next_key;
   }
+  return head;
+}
+
+// The head's term counts the node's starts, and its term ID is the incarnation.
+SavedView open_saved_view(MetadataDatabase& database, std::uint64_t incarnation) {
+  SavedView saved;
+  const std::optional<MetadataHead> head = read_saved_view(database, saved);
   saved.incarnations.push_back(incarnation);
   saved.head = head.value_or(MetadataHead{}).make_next_term(incarnation);
   const std::string key =

@@ -16,6 +16,11 @@ struct SavedView {
   MetadataHead head;
 };
 
+inline constexpr std::string_view kViewFileName = "view.db";  // In a node's log_directory.
+
+// Fills `saved` except for its head, which is the result if a view exists. It changes nothing, blocks, and
+// throws Error.
+std::optional<MetadataHead> read_saved_view(MetadataDatabase& database, SavedView& saved);
 // Reads the view, which may be empty, and syncs `incarnation`. It blocks, and throws Error, whose kind is
 // kSystem if the view is intact but the write has failed.
 SavedView open_saved_view(MetadataDatabase& database, std::uint64_t incarnation);

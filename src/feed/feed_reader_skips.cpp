@@ -155,6 +155,7 @@ bool FeedReader::may_skip(Incarnation id) const {
 }
 
 bool FeedReader::may_skip_remainder(Incarnation id, std::uint64_t index) const {
+  if (may_skip(id) && table_.get_log(id).holders.empty() && is_log_missing(id)) return true;
   return may_skip(id) && index >= (table_.covers_log(id) ? table_.get_saved_index(id)
                                                          : table_.get_log(id).get_committed_index());
 }

@@ -26,6 +26,7 @@ class Replay {
     bool has_all_ends = true;
     for (StoredLog* log : logs_.sort_logs()) {
       summary_.has_own_log |= log->is_own && (log->owner_name || log->floor > 0);
+      if (log->owner_name || log->is_live) summary_.logs.push_back(log->log);
       if (!replay_log(*log)) has_all_ends &= report_open_end(*log);
     }
     // Other disks can supply every entry of a replaced one. A node's own directory cannot show that, because

@@ -19,9 +19,9 @@ def test_feed_waits_for_node_that_an_erased_disk_has_not_heard(cluster: Cluster)
     cluster.erase_disk("gateway-0")
     cluster.start_nodes(["gateway-0", "gateway-1"])
     commands = [("log", "--raw", "--timeout", "3s"), ("log", "--raw", "--name", "gateway-0")]
-    for command in commands:
+    for command, expected_text in zip(commands, ("admission-0", "is not on this disk")):
         reader = cluster.run_hst(*command)
-        assert reader.wait_for_exit() == 1 and "admission-0" in reader.errors, f"{command}: {reader.errors}"
+        assert reader.wait_for_exit() == 1 and expected_text in reader.errors, f"{command}: {reader.errors}"
     cluster.start_nodes(["admission-0"])
     assert wait_until(lambda: cluster.run_hst(*commands[0]).output == b"order", interval=0.5)
 

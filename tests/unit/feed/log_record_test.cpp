@@ -206,6 +206,18 @@ TEST_F(LogRecordTest, EntryAboveTheFloorThatNoNodeHoldsIsLostAndNotExpired) {
   EXPECT_EQ(received["alice"], "yz");
 }
 
+TEST_F(LogRecordTest, LinkIntoAnUnreachableSealedLogBlocksUnlessSkipped) {
+  commit_orders("a", "alice", "x", /*is_copied=*/false);
+  commit_orders("b", "alice", "y", /*is_copied=*/false);
+  seal_log("a");
+  nodes.at("a").is_paused = true;
+  run_consumer();
+  expect_blocker_until_skip("its group has the unreachable nodes a");
+  nodes.at("a").is_paused = false;
+  run_consumer();
+  EXPECT_EQ(received["alice"], "y");
+}
+
 TEST_F(LogRecordTest, DamagedChunkIsReadFromAnotherHolderOrReported) {
   for (const char* text : {"x", "y", "z"}) commit_orders("a", "alice", text);
   const auto damage_entry = [&](const std::string& name, std::uint64_t index) {
