@@ -1,4 +1,4 @@
-/* A planned design: one logs/ record, through changes of members, a drain, bad disks and a store that rolls back.
+/* One logs/ record, through changes of members, a drain, bad disks and a store that rolls back.
    Each node is a failure domain. docs/internals/model.md explains the abstractions. */
 
 #ifndef NODE_COUNT

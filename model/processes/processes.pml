@@ -1,4 +1,4 @@
-/* A planned design: the processes/ record of one node, and the verdict on its disk that decides whether a copy is
+/* The processes/ record of one node, and the verdict on its disk that decides whether a copy is
    intact. docs/internals/model.md explains the abstractions. */
 
 #ifndef PROCESS_COUNT

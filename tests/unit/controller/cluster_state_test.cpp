@@ -105,6 +105,34 @@ TEST(ClusterStateTest, RemovalNeedsADrainWithoutKeepLogsAndDeletesTheOverrides) 
   EXPECT_EQ(replica.state.get_override_count(), 1);
 }
 
+TEST(ClusterStateTest, DrainingNodeGainsNoVoteAndIsRemovedOnlyOnceNoRecordNeedsIt) {
+  Replica replica;
+  LogRecord record{.log = Incarnation{7}, .rank = {1}, .members = {{"a"}, {"c"}}};
+  replica.commit_request(RecordLog{record});
+  replica.commit_request(ChangeDirectory{{.drain_marks = {{"c", true}}}});
+  const PublishNodes removal{make_gateways({"a", "b"})};
+  EXPECT_THAT(replica.commit_request(removal), HasSubstr("still votes in log"));
+  record.rank = {2};
+  record.members = {{"a"}, {"b"}};
+  replica.commit_request(RecordLog{record});
+  record.rank = {2, 1, 1};
+  record.proposed_names = {"a", "c"};
+  EXPECT_THAT(replica.commit_request(RecordLog{record}), HasSubstr("cannot become a voter"));
+  EXPECT_TRUE(std::holds_alternative<Refusal>(replica.state.apply_request(removal, /*is_verified=*/false)));
+  EXPECT_EQ(replica.commit_request(removal), "");
+}
+
+TEST(ClusterStateTest, SecondOfTwoDrainsIsRefusedIfOneNodeWouldRemain) {
+  Replica replica;
+  const auto drain_node = [&](const std::string& name) {
+    return replica.commit_request(
+        ChangeDirectory{.change = {.drain_marks = {{name, true}}}, .keeps_valid_groups = true});
+  };
+  EXPECT_EQ(drain_node("c"), "");
+  EXPECT_THAT(drain_node("b"), HasSubstr("only 1 of the members"));
+  EXPECT_EQ(drain_node("c"), "");
+}
+
 TEST(ClusterStateTest, DiskWithoutTheRecordedIncarnationIsRecordedAsOld) {
   Replica replica;
   const auto register_process = [&](std::vector<std::uint64_t> incarnations) {

@@ -157,7 +157,7 @@ TEST(AccountMoveTest, OldDiskWithAccountsIsRepairedAfterManyRestarts) {
   EXPECT_TRUE(fixture.group.wait_for_full_replication(30s)) << cluster.describe_statuses();
 }
 
-// The old disks have half of the voters of a sealed log with the account. Only tombstones show that it has
+// The old disks have half of the voters of a sealed log with the account. Only records show that it has
 // left.
 TEST(AccountMoveTest, OldDisksOnOneOfTwoMachinesBringBackNoOlderState) {
   constexpr std::size_t kNodesPerMachine = 4;

@@ -174,7 +174,6 @@ TEST(MembershipTest, SurvivesAPowerLossOnAllNodesAtEachStepOfAChange) {
     for (Duration delay = 0us; delay < 2ms; delay += 100us) {
       SCOPED_TRACE(testing::Message() << earlier_restart_count << " restarts, " << delay.count() << " ns");
       GroupFixture group({.node_count = 5, .answer_retention = 1s});
-      // The next members hold as many tombstones of the owner as they can.
       for (int count = 0; count < earlier_restart_count; ++count) {
         group.cluster.restart_node(0);
         group.cluster.run_for(1500ms);

@@ -102,7 +102,7 @@ TEST(ExpectedFailureTest, PausedOwnerSurvivesTheStopOfBothOtherNodes) {
       EXPECT_EQ(group.workload.query_members(group.ownership, QueryKind::kProbe), kPending), "kPending");
 }
 
-TEST(ExpectedFailureTest, TombstoneIsRemovedSomeTimeAfterEveryHolderHasIt) {
+TEST(ExpectedFailureTest, RecordIsRemovedSomeTimeAfterItsLogHasFinished) {
   GroupFixture group({.answer_retention = 1s});
   group.cluster.restart_node(0);
   group.cluster.run_for(1min);
