@@ -55,7 +55,7 @@ struct LogRecord {
   std::uint64_t start_time = 0;  // Of the first entry, in nanoseconds of Unix time. Zero if it is unknown.
   std::vector<std::string> listed_names;  // Every node that was a member or was proposed, in ascending order.
   LogState state = LogState::kOpen;
-  std::uint64_t end_index = 0;                // Follows the seal. Zero while the log is open.
+  std::uint64_t end_index = 0;                // Follows the first seal. Zero while the log is open.
   std::optional<std::uint64_t> end_position;  // Of the seal, if that is known.
   bool may_lack_entries = false;              // A fault beyond P6 may have removed committed entries.
   // A holder of an earlier release has expired the entries before it. Those that others still have stay

@@ -123,7 +123,7 @@ void RecordWriter::report_facts(const Generation& generation, const OwnershipTab
   }
   request.state = facts.state;
   if (table.is_sealed()) {
-    request.end_index = table.get_sealed_end_index().value();
+    request.end_index = table.get_header().seal.value().first_end_index;
     request.may_lack_entries = table.may_lack_entries();
     request.is_empty = !table.has_rows();
     if (!request.may_lack_entries) request.end_position = table.get_position();

@@ -12,16 +12,12 @@ CONTROLLERS = [f"controller-{index}" for index in range(3)]
 
 def verify_revocations(cluster: Cluster, accounts: list[str]) -> None:
     for account in accounts:
-        assert cluster.query_json("--reply-timeout", "20s", "locate", account)[
-            "is_revoked"
-        ], account
+        assert cluster.query_json("--reply-timeout", "20s", "locate", account)["is_revoked"], account
         assert "revoked" in cluster.run_hst("connect", "--account", account).errors
 
 
 @register_case
-def test_init_with_three_hosts_tolerates_the_loss_of_each_controller(
-    cluster: Cluster,
-) -> None:
+def test_init_with_three_hosts_tolerates_the_loss_of_each_controller(cluster: Cluster) -> None:
     options = ["--hosts", "127.0.1.[1-4]", "--application", "echo"]
     cluster.check_command("hst", "init", "--directory", cluster.directory, *options)
     tables = tomllib.loads(cluster.file.read_text())
@@ -40,9 +36,7 @@ def test_init_with_three_hosts_tolerates_the_loss_of_each_controller(
         assert client.exchange_bytes(b"order"), client.errors
         cluster.start_controllers([name])
         member_directory = cluster.get_log_directory(name) / "etcd" / "member" / "wal"
-        require_value(
-            wait_until(member_directory.exists), cluster.controllers[name].errors
-        )
+        require_value(wait_until(member_directory.exists), cluster.controllers[name].errors)
     verify_revocations(cluster, CONTROLLERS)
 
 
@@ -58,9 +52,7 @@ def test_paused_controller_undoes_no_later_command(cluster: Cluster) -> None:
 
 
 @register_case
-def test_directory_survives_a_change_to_three_controllers_and_the_loss_of_all(
-    cluster: Cluster,
-) -> None:
+def test_directory_survives_a_change_to_three_controllers_and_the_loss_of_all(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2)
     cluster.check_ctl("revoke", "alice")
     cluster.stop_nodes(cluster.names, signal.SIGINT)
@@ -77,18 +69,13 @@ def test_directory_survives_a_change_to_three_controllers_and_the_loss_of_all(
 
 
 @register_case
-def test_added_controller_stores_its_data_beside_the_first_node(
-    cluster: Cluster,
-) -> None:
+def test_added_controller_stores_its_data_beside_the_first_node(cluster: Cluster) -> None:
     cluster.controller_names = []
     cluster.names = ["gateway-0"]
     directory = cluster.directory / "etc"
     directory.mkdir()
     state_directory = cluster.directory / "var"
-    text = (
-        cluster.format_cluster_file()
-        + f'log_directory = "{state_directory}/gateway-0"\n'
-    )
+    text = cluster.format_cluster_file() + f'log_directory = "{state_directory}/gateway-0"\n'
     (directory / "cluster.toml").write_text(text)
     cluster.check_command("hst", "init", "--directory", directory)
     (table,) = tomllib.loads((directory / "cluster.toml").read_text())["controllers"]
@@ -97,9 +84,7 @@ def test_added_controller_stores_its_data_beside_the_first_node(
 
 
 @register_case
-def test_logons_failovers_and_seals_continue_without_a_controller(
-    cluster: Cluster,
-) -> None:
+def test_logons_failovers_and_seals_continue_without_a_controller(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=4, liveness_timeout="5s")
     accounts = [f"trader-{index}" for index in range(4)]
     for account in accounts:
@@ -113,10 +98,7 @@ def test_logons_failovers_and_seals_continue_without_a_controller(
     def is_sealed_after_an_order() -> bool:
         for client in clients:
             assert client.exchange_bytes(b"2", 25), client.errors
-        return any(
-            "the log of gateway-0 is sealed" in node.errors
-            for node in cluster.nodes.values()
-        )
+        return any("the log of gateway-0 is sealed" in node.errors for node in cluster.nodes.values())
 
     assert wait_until(is_sealed_after_an_order, interval=0.01)
     cluster.start_controllers()

@@ -32,9 +32,7 @@ def test_half_of_every_group_can_be_drained_and_lost(cluster: Cluster) -> None:
 
 
 @register_case
-def test_feed_is_incomplete_without_nodes_that_had_a_lower_replica_count(
-    cluster: Cluster,
-) -> None:
+def test_feed_is_incomplete_without_nodes_that_had_a_lower_replica_count(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=4)
     cluster.move_account("alice", "gateway-0")
     lower_names = ["admission-0", "gateway-0"]

@@ -61,6 +61,18 @@ TEST_F(LogRecordsTest, ChangeWaitsUntilTheJoiningNodeHasTheProposalAndIsWithdraw
   EXPECT_TRUE(commit_order());
 }
 
+// The chunks end there.
+TEST_F(LogRecordsTest, EndIndexStaysThatOfTheFirstSealAfterAMove) {
+  cluster.restart_node(0);
+  cluster.run_for(3s);
+  const LogRecord record = read_record(ownership.incarnation);
+  ASSERT_EQ(record.state, LogState::kSealed);
+  cluster.restart_node(members[1]);
+  cluster.run_for(3s);
+  EXPECT_GT(read_record(ownership.incarnation).rank.generation, record.rank.generation);
+  EXPECT_EQ(read_record(ownership.incarnation).end_index, record.end_index);
+}
+
 TEST_F(LogRecordsTest, MembersSealALogWhoseOwnerCrashedRightAfterItsRegistration) {
   cluster.restart_node(0);
   const Incarnation log = cluster.get_process(0).incarnation;
