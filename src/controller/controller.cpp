@@ -421,6 +421,19 @@ void Controller::run_due_work() {
   if (term_keeper_.is_idle()) term_keeper_.renew_term_if_due();
 }
 
+// A stopped node's last span names it for a moment, so a removal waits only for the first other copy.
+std::optional<Refusal> Controller::check_removed_copies(const PublishNodes& request) const {
+  for (const auto& [name, record] : term_->state.get_nodes()) {
+    if (record.state == MemberState::kDraining &&
+        std::ranges::count(request.nodes, name, &ClusterNode::name) == 0 &&
+        std::ranges::count(request.lost_nodes, name) == 0 && term_->spans.has_last_copy(name)) {
+      return Refusal{fmt::format(
+          "{0} has orders that no other running node has; let its drain finish, or add --lost {0}", name)};
+    }
+  }
+  return std::nullopt;
+}
+
 void Controller::forward_report(const ClientLink& link) {
   if (!link.holder_report) return;
   const auto& [report, arrival_time] = *link.holder_report;
@@ -506,6 +519,8 @@ void Controller::start_batch() {
       }
       batch.has_revocations |= !revocations.empty();
     }
+    if (const auto* request = std::get_if<PublishNodes>(&queued.command.request))
+      refusal = check_removed_copies(*request);
     if (!refusal) refusal = stage_request(queued.command.request);
     batch.commands.emplace_back(std::move(queued), std::move(refusal));
   }

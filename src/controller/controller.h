@@ -128,6 +128,7 @@ class Controller {
   // Returns whether the subscription may be answered.
   bool register_process(const ClientLink& link);
   void update_verification();
+  std::optional<Refusal> check_removed_copies(const PublishNodes& request) const;
   void forward_report(const ClientLink& link);
   // Returns whether it has staged changes.
   bool plan_spans();

@@ -3,6 +3,7 @@
 #include <algorithm>
 #include <utility>
 
+#include "controller/log_records.h"
 #include "controller/retention_planner.h"
 #include "support/errors.h"
 
@@ -117,8 +118,11 @@ bool SpanKeeper::read_spans(TimePoint now) {
     if (key.starts_with(kSpanPrefix) && !value.empty()) {
       SpanRecord span = decode_span(value);
       if (span.range.end_index <= table_.get_floor_index(span.range.log)) merged_logs_.insert(span.range.log);
+      if (span.owner_name.empty()) due_ownerless_logs_.insert(span.range.log);
       marked_spans_.insert(span.range);
       table_.set_span(std::move(span), commit_number, now);
+    } else if (key.starts_with(kLogPrefix) && !value.empty()) {
+      if (ownerless_logs_.contains(decode_log_id(value))) due_ownerless_logs_.insert(decode_log_id(value));
     } else if (key.starts_with(kFloorPrefix) && !value.empty()) {
       FloorRecord floor = decode_floor(value);
       merged_logs_.insert(floor.log);
@@ -187,12 +191,32 @@ RecordMap SpanKeeper::plan_changes(bool is_term_verified, TimePoint now) {
     const FloorRecord floor = table_.get_floor(log);
     if (!table_.list_expired_spans(floor).empty()) write_floor(floor);
   }
+  record_owners(now);
   mark_due_spans(now);
   record_spans(now);
   expire_spans(now);
   repair_spans(now);
   deadline_ = find_deadline(now);
   return std::exchange(changes_, {});
+}
+
+// A node can report a converted log's chunks before that log has its record.
+void SpanKeeper::record_owners(TimePoint now) {
+  for (const Incarnation log : std::exchange(due_ownerless_logs_, {})) {
+    const std::string_view value = state_.get_view().get_value(make_log_key(log));
+    if (value.empty()) {
+      ownerless_logs_.insert(log);
+      continue;
+    }
+    ownerless_logs_.erase(log);
+    const std::string owner_name = decode_log(value).get_owner_name();
+    for (const Span* span : table_.list_overlapping_spans({log, 0, UINT64_MAX})) {
+      if (!span->record.owner_name.empty()) continue;
+      SpanRecord record = span->record;
+      record.owner_name = owner_name;
+      write_span(std::move(record), now);
+    }
+  }
 }
 
 void SpanKeeper::record_spans(TimePoint now) {
@@ -287,6 +311,19 @@ TimePoint SpanKeeper::find_deadline(TimePoint now) const {
     deadline = std::min(deadline, add_delay(now, table_.policy.retention_age - (*time - record_time)));
   }
   return deadline;
+}
+
+bool SpanKeeper::has_last_copy(const std::string& node_name) const {
+  const auto node = table_.get_nodes().find(node_name);
+  return node != table_.get_nodes().end() &&
+         std::ranges::any_of(node->second.spans, [&](const LogRange& range) {
+           const Span& span = table_.get_spans().at(range);
+           return span.record.roles.at(node_name) == SpanRole::kHolder &&
+                  std::ranges::none_of(span.naming_numbers, [&](const auto& entry) {
+                    const HolderNode& other = table_.get_nodes().at(entry.first);
+                    return other.is_staying() && other.has_confirmed(span);
+                  });
+         });
 }
 
 std::vector<std::pair<std::string, SpanStatus>> SpanKeeper::take_status_changes() {

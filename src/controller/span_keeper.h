@@ -32,6 +32,9 @@ class SpanKeeper {
   // For the nodes whose status has changed. Empty until plan_changes() has examined every affected span.
   std::vector<std::pair<std::string, SpanStatus>> take_status_changes();
 
+  // Whether that node is the holder of a span that no staying node has confirmed.
+  bool has_last_copy(const std::string& node_name) const;
+
   const SpanTable& get_table() const { return table_; }
   // How many spans the planners have visited.
   std::uint64_t get_planned_span_count() const { return planned_span_count_; }
@@ -43,6 +46,7 @@ class SpanKeeper {
   void update_policy();
   void mark_node_spans(const HolderNode& node);
   void mark_due_spans(TimePoint now);
+  void record_owners(TimePoint now);
   void record_spans(TimePoint now);
   void repair_spans(TimePoint now);
   void expire_spans(TimePoint now);
@@ -70,10 +74,12 @@ class SpanKeeper {
   bool has_new_candidates_ = false;
   std::set<LogRange> marked_spans_;
   std::set<Incarnation> merged_logs_;  // May have spans below their floors.
+  std::set<Incarnation> due_ownerless_logs_;
   std::set<std::string> recording_names_;
   std::set<std::string> grown_names_;  // May exceed their sizes.
 
   // The work that waits for an event.
+  std::set<Incarnation> ownerless_logs_;  // Have spans without an owner, and no `logs/` record.
   std::set<LogRange> spans_without_target_;
   std::map<std::string, std::set<LogRange>> unreported_spans_;  // By holder.
   std::set<std::pair<TimePoint, LogRange>> new_spans_;          // Until kHolderReportDelay.

@@ -5,6 +5,7 @@
 
 #include <random>
 
+#include "controller/log_records.h"
 #include "controller/protocol.h"
 #include "hst/error.h"
 
@@ -167,6 +168,30 @@ TEST_F(SpanKeeperTest, NodeThatKeepsItsLogsStaysAHolder) {
   set_state("b", MemberState::kEjected);
   send_reports();
   EXPECT_EQ(list_names(), "abc");
+}
+
+TEST_F(SpanKeeperTest, DrainingNodeHasTheLastCopyUntilAnotherConfirms) {
+  start_cluster(3);
+  report_span("a", kRange, {"b", "c"});
+  reports.at("b").missing_ranges = reports.at("c").missing_ranges = {kRange};
+  set_state("a", MemberState::kDraining);
+  send_reports();
+  EXPECT_TRUE(keeper->has_last_copy("a"));
+  reports.at("b").missing_ranges.clear();
+  send_reports();
+  EXPECT_FALSE(keeper->has_last_copy("a"));
+}
+
+TEST_F(SpanKeeperTest, OwnerComesFromTheLogsRecordAndKeepsItsSpans) {
+  start_cluster(4);
+  report_span("a", kRange, {"b", "c"});
+  commit_changes(
+      {{make_log_key(kLog), {encode_log({.log = kLog, .members = {{"a"}}, .listed_names = {"a"}})}}});
+  report_span("a", {kLog, 10, 20}, {"b", "c"});
+  set_state("a", MemberState::kDraining);
+  send_reports();
+  EXPECT_EQ(list_names(SpanRole::kSpareHolder), "a");
+  EXPECT_EQ(list_names(SpanRole::kSpareHolder, {kLog, 10, 20}), "a");
 }
 
 TEST_F(SpanKeeperTest, TargetThatHasNeverReportedIsReplacedAtOnce) {

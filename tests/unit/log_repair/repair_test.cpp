@@ -306,6 +306,16 @@ TEST_F(RepairTest, ConvertedChunksWithOtherBoundsAreCompletedWithoutFurtherHolde
   EXPECT_EQ(list_reporters(), "");
 }
 
+TEST_F(RepairTest, ChunkStaysWhileOnlySomeOfItsEntriesAreReleased) {
+  start_cluster();
+  cluster->kill_node('d');
+  cluster->write_converted_chunk('d', kLog, {0, 20});
+  cluster->start_node('d');
+  cluster->run_for(5s);
+  EXPECT_EQ(cluster->read_spans().at(0).roles.at("d"), SpanRole::kFormerHolder);
+  EXPECT_THAT(list_holders({kLog, 0, 20}), SizeIs(3));
+}
+
 TEST_F(RepairTest, RollbackOfTheStoreDeletesNoCopy) {
   for (const StoreDamage damage : {StoreDamage::kStale, StoreDamage::kErased}) {
     start_cluster({.failure_domains = "abcdef"});
