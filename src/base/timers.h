@@ -46,6 +46,7 @@ struct RepeatSchedule {
   // The copies that follow a transmission at once, until the timeout backs off.
   int first_copy_count = 0;
   int later_copy_count = 0;
+  int backoff_copy_count = 0;  // The copies from then on.
 };
 
 // Schedules a control message that is repeated until it is answered (protocol.md, "Timeout").
@@ -72,9 +73,10 @@ class RepeatTimer {
     if (now < deadline_) return false;
     const bool is_first = deadline_ == kImmediately;
     if (is_first) start_time_ = now;
-    if (!schedule.timeout.is_backing_off(now - start_time_))
-      due_copy_count_ =
-          std::min(is_first ? schedule.first_copy_count : schedule.later_copy_count, kMaxControlCopyCount);
+    const int copy_count = schedule.timeout.is_backing_off(now - start_time_) ? schedule.backoff_copy_count
+                           : is_first                                         ? schedule.first_copy_count
+                                                                              : schedule.later_copy_count;
+    due_copy_count_ = std::min(copy_count, kMaxControlCopyCount);
     deadline_ = now + schedule.timeout.get_interval(now - start_time_);
     return true;
   }

@@ -329,10 +329,13 @@ std::optional<Transmit> ServerConnection::poll_transmit(MutableByteView buffer) 
   if (const std::optional<SocketAddress> address = path_validator_.write_challenge(packet.frames))
     return Transmit{*address, channel_->seal_packet(context_, packet, buffer), handle_.get_value()};
   if (is_activation_committed()) {
+    // A peer link's client gives up after max_answered_flight_count, which one burst of losses can outlast.
+    const int copy_count = group_.profile.is_peer_link ? 1 : 0;
     if (welcome_timer_.is_running() &&
         welcome_timer_.poll_due(context_.now,
                                 {.timeout = make_control_timeout(stream_.get_rtt(), context_.queue_delay),
-                                 .later_copy_count = group_.profile.is_peer_link ? 1 : 0}))
+                                 .later_copy_count = copy_count,
+                                 .backoff_copy_count = copy_count}))
       packet.frames.write_tagged(PingFrame{});
     if (SourceHandoff* source = find_machine<Leaving>()) source->write_frames(context_.now, packet.frames);
   }

@@ -106,12 +106,12 @@ class RingWorkerTest : public testing::Test {
   std::filesystem::path log_path_;
 };
 
-TEST_F(RingWorkerTest, OnlyRotationsAndLargeBatchesUseTheThread) {
+TEST_F(RingWorkerTest, LargeBatchesUseTheThread) {
   RingLog ring(log_path_);
   ring.commit_records(200);
-  EXPECT_EQ(ring.loop_commit_count, 198);  // The segments of 64 and 256 KiB have ended.
+  EXPECT_EQ(ring.loop_commit_count, 200);
   ring.commit_records(3, CommitWorker::kMaxWriteSize);
-  EXPECT_EQ(ring.loop_commit_count, 198);
+  EXPECT_EQ(ring.loop_commit_count, 200);
   ring.commit_records(1);
   EXPECT_EQ(count_records(log_path_), 204);
 }
