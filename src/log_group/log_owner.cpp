@@ -31,24 +31,8 @@ void LogOwner::append_record(const OwnershipRecord& record) {
   if (log && log->get_table().is_fenced(key)) log->notify_endpoint(key);
 }
 
-void LogOwner::request_new_generation() {
-  const HeldLog* log = find_log();
-  if (!log) return;
-  obsolete_generation_ = log->get_generation().number;
-  rewrite_time_ = context_.schedule.get_time() + context_.config.member_timeout;
-}
-
-// Retention asks only once, and the group may have lost its quorum since. Other logs still fill the disk.
-void LogOwner::rewrite_obsolete_generation() {
-  if (rewrite_time_ == kNever || (can_commit() && context_.schedule.get_time() < rewrite_time_)) return;
-  rewrite_time_ = kNever;
-  HeldLog* log = registry_.find_log(context_.incarnation);
-  if (log && log->get_generation().number == obsolete_generation_) log->rewrite_entries();
-}
-
 void LogOwner::run_update(bool is_tick) {
   observe_commits();
-  if (is_tick) rewrite_obsolete_generation();
   if (is_sealed_) return;
   if (is_tick) run_tick();
   if (should_vote() != was_vote_requested_) context_.schedule.request_tick();
@@ -193,7 +177,7 @@ bool LogOwner::is_generation_complete(const HeldLog& log, const Leader& leader) 
   // Each generation starts a pass.
   return log.get_replica().get_total_size() >=
              std::max(size_limit, log.get_checkpoint_writer().get_interval_size()) ||
-         log.get_generation().number == obsolete_generation_ || log.has_member_skipped_entries();
+         log.has_member_skipped_entries();
 }
 
 void LogOwner::close_generation(Leader& leader, std::vector<Member> next_members) {

@@ -30,8 +30,6 @@ class LogOwner {
   std::size_t take_own_record_size() { return std::exchange(own_record_size_, 0); }
   bool has_own_records() const { return own_record_size_ > 0; }
   std::uint64_t submit_batch() { return batches_.submit_batch(); }
-  // For retention. If the generation cannot end within member_timeout, its entries are written again.
-  void request_new_generation();
   // Seals the log behind all records so far, so the seal waits for the submission of the open batch.
   void request_seal() {
     is_seal_requested_ = true;
@@ -72,7 +70,6 @@ class LogOwner {
 
   bool should_vote() const;
   void run_tick();
-  void rewrite_obsolete_generation();
   bool has_spread_quorum(const Group& group) const;
   bool is_needed_by_another_owner() const;
   void append_expiry(const HeldLog& log, Leader& leader);
@@ -88,7 +85,6 @@ class LogOwner {
   std::size_t own_record_size_ = 0;
   CommitProbe commit_probe_;
   std::optional<std::vector<Member>> next_members_;  // Set if the last tick has selected other members.
-  std::uint64_t obsolete_generation_ = 0;            // Retention waits for its end.
   std::vector<Incarnation> joined_members_;          // Those that had synced when the last generation closed.
   std::deque<ExpiryMark> expiry_marks_;
   // Follows the last ExpireCommand, if that has left rows of the first mark. The next one waits for it.
@@ -96,7 +92,6 @@ class LogOwner {
   std::vector<OwnershipKey> unsettled_rows_;
   std::uint64_t min_seal_position_ = 0;
   TimePoint generation_start_time_;
-  TimePoint rewrite_time_ = kNever;  // Of `obsolete_generation_`.
   TimePoint restart_time_ = kNever;
   bool is_registered_ = false;  // Its record has been requested.
   bool is_established_ = false;

@@ -199,15 +199,10 @@ class ReplicatedLog::Implementation final : private PeerListener {
     while (const std::optional<storage::GenerationId> id = group_storage.poll_rewrite_request()) {
       HeldLog* log = registry.find_log(id->log);
       if (!log) continue;
-      if (log->get_generation().number != id->number) {
-        log->request_pass();
-        continue;
-      }
-      // A new generation lets the old records expire, on all members.
-      if (id->log == context.incarnation && owner.can_commit()) {
-        owner.request_new_generation();
-      } else {
+      if (log->get_generation().number == id->number) {
         log->rewrite_entries();
+      } else {
+        log->request_pass();
       }
     }
   }
