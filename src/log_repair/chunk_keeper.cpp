@@ -85,17 +85,15 @@ TimePoint ChunkKeeper::get_next_deadline() const {
 void ChunkKeeper::apply_update(const SpanUpdate& update) {
   std::set<Incarnation> logs;
   for (const SpanRecord& span : update.spans) {
-    spans_[span.range.log].records[span.range] = span;
+    spans_[span.range.log].set_record(span, config_.node_name);
     logs.insert(span.range.log);
   }
   for (const auto& [log, index] : update.floors) {
-    spans_[log].floor = index;
+    spans_[log].raise_floor(index);
     logs.insert(log);
   }
   for (const Incarnation log : logs) {
-    HeldSpans& spans = spans_.at(log);
-    spans.index_records(config_.node_name);
-    if (spans.fetched_indexes.empty()) {
+    if (spans_.at(log).fetched_indexes.empty()) {
       holder_logs_.erase(log);
     } else {
       holder_logs_.insert(log);
