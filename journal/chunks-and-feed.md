@@ -36,6 +36,21 @@ A microbenchmark on one core, with 60 orders in each entry and the file in memor
 A share thus passes another account's order in about 90 ns: it verifies the block, decodes five integers and hashes the name. A hash prefix could save about half of that, which is 0.7 us for 16 shares. Most of the earlier cost was
 copying and decoding replies and state. Selection from a file runs on the read worker, so the loop only encrypts and sends.
 
+Real processes, alternately: one admission node and three gateways on 4 cores, 1,000 terminals at 24,000 orders/s for 25 s, and then consumers that read the 600,842 orders. Other work kept the host's load average near 100.
+The nodes' CPU time includes the consumers' handshakes, and the idle nodes.
+
+| | This design | 2217f52b |
+|---|---|---|
+| Node CPU time per order, 1 share (second read), us | 1.27, 1.30, 1.59, 3.96 | 1.91, 2.29, 1.91 |
+| 4 shares | 1.9, 2.0, 2.7, 4.0 | 4.7, 4.8, 4.4 |
+| 16 shares | 4.8, 5.0, 6.3, 7.7 | 13.0, 14.1, 16.8 |
+| Bytes written per order on all nodes | 2,325, 2,427, 2,598, 2,521 | 3,758, 3,820, 3,750 |
+| Of those, in finished chunks | 525 to 540 | |
+| Median order latency while 12 consumers read 40 MiB each through 50 Mbit/s; one run | 12 ms, and 13 without them | 66 ms, and 9 without them |
+
+The last row is mostly the work of the background class on links. The worst run above had other programs on its cores: the read worker yields to them too, and its first read fell to 44,000 orders/s. That is the price of its nice value.
+16 shares still cost 3.5 us more than one. The microbenchmark explains 1.4 us; I did not profile the rest, which includes 16 reads of each block from the page cache and 64 handshakes.
+
 ## A cursor without finished logs
 
 The cursor must say "I have read all of these" in constant space, and a wrong answer is a silent loss or a repeated order.
@@ -67,4 +82,5 @@ The ordering by offsets and the rules for skipped logs stay. Links still expire,
 
 - **A consumer's start still reads every `logs/` and `floors/` record,** about 300 bytes each, and keeps them. A running consumer pays nothing for them. At 640 nodes and 500 starts of each that is 100 MB (calculated).
   The controller could omit the finished logs up to the cursor's serial, except those that it names, and send their sum instead.
-- A consumer whose last retained holder of a range is only unreachable skips that range for good with `skip_missing_records`, if another node holds a later part of the log. `spans/` could tell lost from unreachable.
+- A restarted member of a moved, sealed log was seen to write a small chunk with the repeated seal. Probably its recovery had no table that knew the first seal. The feed ignores entries after the first seal.
+- With `skip_missing_records`, a range whose holders are only unreachable is skipped for good if another node holds a later part of the log. `spans/` could tell lost from unreachable.

@@ -49,6 +49,8 @@ void FeedReader::skip_missing_range(Incarnation id, ActiveLog& log, std::uint64_
 
 // The range stays skipped if it reappears, because no scan has read it.
 void FeedReader::add_skipped_range(Incarnation id, ActiveLog& log, storage::IndexRange range) {
+  // A floor can follow a repetition of the seal. A cursor beyond the end would indicate a loss.
+  if (const std::optional<LogEnd>& end = table_.get_log(id).end) range.end = std::min(range.end, end->index);
   std::uint64_t& end_index = cursor_.positions.at(id).skipped_ranges[range.begin];
   end_index = std::max(end_index, range.end);
   mark_skipped_links(range.end <= log.link_source_index);

@@ -197,6 +197,17 @@ TEST(ExpiredEndTest, BlocksOnlyIfARecordIsUnread) {
   }
 }
 
+TEST_F(LogRecordTest, NewConsumerPassesALogWhoseFloorIsBeyondItsEnd) {
+  commit_orders("a", "alice", "x");
+  seal_log("a");
+  change_record("a").end_position.reset();
+  raise_floor(get_log("a"), 10);
+  commit_orders("b", "bob", "y");
+  run_consumer();
+  EXPECT_THAT(received, testing::ElementsAre(testing::Pair("bob", "y")));
+  EXPECT_TRUE(reader->is_caught_up());
+}
+
 TEST_F(LogRecordTest, EntryAboveTheFloorThatNoNodeHoldsIsLostAndNotExpired) {
   for (const char* text : {"x", "y", "z"}) commit_orders("a", "alice", text, /*is_copied=*/false);
   storage::ChunkStore& chunks = *nodes.at("a").chunks;
