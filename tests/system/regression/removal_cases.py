@@ -32,7 +32,9 @@ def test_node_is_needed_until_an_absent_node_can_replace_it(cluster: Cluster) ->
     assert get_state(cluster, "gateway-0") == "draining"
     assert cluster.stop_nodes(["gateway-0"], signal.SIGTERM) == [1]
     assert "a log has no quorum without it" in cluster.nodes["gateway-0"].errors
-    cluster.start_nodes(["gateway-0", "gateway-1"])
+    cluster.start_nodes(["gateway-1"])
+    cluster.start_node("gateway-0")
+    assert wait_until(lambda: cluster.query_json("status").get("failures") == [])
     assert wait_until(lambda: get_state(cluster, "gateway-0") == "drained")
 
 

@@ -61,6 +61,16 @@ TEST_F(LogRecordsTest, ChangeWaitsUntilTheJoiningNodeHasTheProposalAndIsWithdraw
   EXPECT_TRUE(commit_order());
 }
 
+TEST_F(LogRecordsTest, FormerMemberGetsTheRecordAgainAfterAnEmptyDisk) {
+  cluster.set_drain_mark(members[1], true);
+  ASSERT_TRUE(cluster.run_until([&] { return !holds_table(members[1]); }));
+  control_plane_.kill_controller();
+  control_plane_.start_controller();
+  restart_with_empty_disk(members[1]);
+  cluster.run_for(5s);
+  EXPECT_GT(cluster.get_log(members[1]).get_newest_generation(ownership.incarnation), 1);
+}
+
 // The chunks end there.
 TEST_F(LogRecordsTest, EndIndexStaysThatOfTheFirstSealAfterAMove) {
   cluster.restart_node(0);
@@ -121,7 +131,9 @@ TEST(DiskEpochTest, TwoDisksFromBeforeARestartGiveNoLowOffset) {
   }
   cluster.set_node_isolated(2, false);
   cluster.restart_node(2);
-  EXPECT_EQ(group.workload.repeat_query(group.ownership), kUnknown);
+  cluster.run_for(5s);
+  // A client that has not seen the second order's acknowledgement cannot tell either.
+  EXPECT_EQ(cluster.get_log(2).answer_query(group.ownership, {}, QueryKind::kProbe, {}), kUnknown);
 }
 
 }  // namespace
