@@ -20,7 +20,7 @@ def test_drained_node_can_be_removed_while_another_is_down(cluster: Cluster) -> 
     cluster.start_nodes(["gateway-1"])
     cluster.names.remove("gateway-0")
     cluster.publish_nodes()
-    assert wait_until(lambda: cluster.query_json("status")["under_replicated_count"] == 0)
+    cluster.wait_for_replication()
     assert cluster.start_client("alice").exchange_bytes(b"1", 25)
 
 
