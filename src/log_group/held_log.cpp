@@ -259,7 +259,8 @@ void HeldLog::run_update(bool is_tick) {
     send_inquiry();
   }
   const std::pair term(get_generation().number, get_replica().get_promised_term());
-  if (std::exchange(proposal_term_, term) != term) {
+  if (const auto previous_term = std::exchange(proposal_term_, term); previous_term != term) {
+    if (previous_term.first == term.first) term_change_time_ = context_.schedule.get_time();
     proposals_.mark_all_unsent();
   }
   if (needs_leader()) seek_leader();
@@ -374,8 +375,12 @@ void HeldLog::seek_leader() {
       !proposals_.is_empty())
     return consensus_->campaign(0s);
   const Duration min_silence = owner_monitor_.get_min_silence();
-  // A working leader refuses the pre-vote, and sends the Append that renews the copy.
-  if (follower->check_leader_lost(min_silence) || is_renewal_due()) return consensus_->campaign(min_silence);
+  // A working leader refuses the pre-vote, and sends the Append that renews the copy. In a new term that
+  // Append gets time to arrive, or voters whose copies no election can renew would depose each other forever.
+  const Duration renewal_delay = Schedule::kTickInterval * (1 + *get_group().get_local_slot());
+  const bool may_renew = context_.schedule.get_time() >= term_change_time_ + renewal_delay;
+  if (follower->check_leader_lost(min_silence) || (is_renewal_due() && may_renew))
+    return consensus_->campaign(min_silence);
 
   context_.schedule.request_update_at(context_.schedule.get_time() +
                                       std::max(PeerTable::kProbeInterval, min_silence / 4));

@@ -158,6 +158,7 @@ class HeldLog {
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
   // Until then, the clients of an ejected owner are failing over.
   TimePoint failover_end_time_ = TimePoint::min();
+  TimePoint term_change_time_ = TimePoint::min();  // The last one within this generation.
   TimePoint table_request_end_time_ = TimePoint::min();
   TimePoint min_expiry_time_ = TimePoint::min();
   TimePoint overdue_end_time_ = TimePoint::min();
