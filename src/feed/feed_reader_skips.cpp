@@ -136,7 +136,9 @@ bool FeedReader::is_log_missing(Incarnation id) const {
   if (table_.find_writer(id) || has_reached_end(id)) return false;
   // The missing entries are expired instead.
   if (view.end && view.expired_index >= view.end->index) return false;
-  return view.holders.empty() || (!view.end && table_.get_saved_index(id) < index);
+  if (view.holders.empty() || view.end) return view.holders.empty();
+  // Without an open copy, it is the entries after the last chunk that are missing.
+  return view.has_open_copy() ? index > table_.get_saved_index(id) : index >= view.get_committed_index();
 }
 
 bool FeedReader::is_log_obsolete(Incarnation id) const {

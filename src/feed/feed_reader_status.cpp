@@ -120,7 +120,8 @@ std::optional<std::string> FeedReader::describe_unavailable_entry(Incarnation id
   if (is_log_missing(id)) {
     if (may_be_missing(id)) return std::nullopt;
     if (!nodes_.list_unreachable_nodes().empty()) return "no reachable node holds it" + describe_members(id);
-    return "it is missing on every node, so disks were lost, removed or restored from a backup that is older "
+    return std::string(view.holders.empty() ? "it is" : "its later entries are") +
+           " missing on every node, so disks were lost, removed or restored from a backup that is older "
            "than the cursor; restore the consumer too, or skip the missing records";
   }
   const bool is_scanning = log.fetcher.get_first_entry() || is_searching_start();

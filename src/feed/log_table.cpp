@@ -14,6 +14,10 @@ std::uint64_t LogView::get_generation() const {
   return generation;
 }
 
+bool LogView::has_open_copy() const {
+  return std::ranges::any_of(holders, [](const auto& holder) { return holder.second.member.generation > 0; });
+}
+
 std::uint64_t LogView::get_committed_index() const {
   if (end) return end->index;
   std::uint64_t index = expired_index;
@@ -137,8 +141,10 @@ bool LogTable::covers_log(Incarnation log) const {
         2 * ++original_count > member.voter_count)
       return true;
   }
-  return std::ranges::none_of(view.member_names,
-                              [&](const std::string& name) { return nodes_.is_unreachable(name); });
+  // Entries may follow the last chunk, so the members must not all have lost their journals.
+  return view.has_open_copy() && std::ranges::none_of(view.member_names, [&](const std::string& name) {
+           return nodes_.is_unreachable(name);
+         });
 }
 
 // A lost writer may have acknowledged entries that the other members do not know to be committed.

@@ -31,6 +31,8 @@ struct LogView {
   std::uint64_t get_end_index() const { return end ? end->index : 0; }
   // The newest one that a record or a member reports.
   std::uint64_t get_generation() const;
+  // Whether a node has the unsealed log's state, and not only chunks.
+  bool has_open_copy() const;
   // The entries before it are known to be committed, whether or not they are held.
   std::uint64_t get_committed_index() const;
   std::vector<std::string> list_holders(std::uint64_t index) const;

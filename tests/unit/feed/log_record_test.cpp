@@ -208,6 +208,15 @@ TEST_F(LogRecordTest, NewConsumerPassesALogWhoseFloorIsBeyondItsEnd) {
   EXPECT_TRUE(reader->is_caught_up());
 }
 
+TEST_F(LogRecordTest, OpenLogOfWhichOnlyChunksAreLeftBlocksUnlessSkipped) {
+  commit_orders("a", "alice", "x", /*is_copied=*/false);
+  nodes.at("a").open_copies.clear();
+  nodes.at("a").start_process(/*is_converted=*/false);
+  run_consumer();
+  EXPECT_EQ(received["alice"], "x");
+  expect_blocker_until_skip("its later entries are missing on every node");
+}
+
 TEST_F(LogRecordTest, EntryAboveTheFloorThatNoNodeHoldsIsLostAndNotExpired) {
   for (const char* text : {"x", "y", "z"}) commit_orders("a", "alice", text, /*is_copied=*/false);
   storage::ChunkStore& chunks = *nodes.at("a").chunks;
