@@ -185,6 +185,8 @@ class ReplicatedLog final : public ReplicatedStore {
   // True until each of those sessions has ended, or has a new successor.
   bool is_ending_sessions(std::string_view account) const;
   ReplicationStatus get_status() const;
+  // ReplicationStatus::disk_failure, without the cost of the other fields.
+  std::optional<std::string> get_disk_failure() const;
   // Makes `copies` a list of this node's copies. Returns whether that has changed it.
   bool update_copy_list(std::vector<LogCopy>& copies) const;
   AccountStore& get_account_store();

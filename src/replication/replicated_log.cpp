@@ -329,6 +329,10 @@ void ReplicatedLog::close_storage() {
   implementation_->group_storage.close_journal();
 }
 
+std::optional<std::string> ReplicatedLog::get_disk_failure() const {
+  return implementation_->group_storage.get_failure();
+}
+
 bool ReplicatedLog::needs_restart() const { return implementation_->owner.get_failure().has_value(); }
 
 std::vector<Incarnation> ReplicatedLog::force_recovery(const std::string& owner_name,

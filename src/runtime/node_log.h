@@ -30,6 +30,7 @@ class NodeLog {
   // The free space below which the node should drain, before a commit fails.
   std::uint64_t get_reserved_size() const { return reserved_size_; }
   void collect_metrics(MetricWriter& writer);
+  std::optional<std::string> get_disk_failure() const { return log_.get_disk_failure(); }
   bool needs_restart() const { return log_.needs_restart(); }
   bool is_removal_unsafe() const { return log_.is_removal_unsafe(); }
   // Waits for the disk.

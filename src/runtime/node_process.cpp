@@ -307,6 +307,9 @@ void NodeProcess::check_certificate() {
 
 void NodeProcess::check_disk_space() {
   loop_.add_timer(read_clock() + kDiskCheckInterval, [this] { check_disk_space(); });
+  const std::optional<std::string> failure = log_->get_disk_failure();
+  if (!std::exchange(is_disk_failure_logged_, failure.has_value()) && failure)
+    log_error("the disk of log_directory has failed; repair it and restart the node", {{"error", *failure}});
   const std::uint64_t available_size = log_->poll_statistics().available_size;
   // A drain frees or moves some data, which alone must not end it.
   const std::uint64_t recovery_size = 2 * log_->get_reserved_size();

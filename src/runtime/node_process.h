@@ -93,6 +93,7 @@ class NodeProcess final : private Runtime {
   std::optional<MetricsServer> metrics_server_;
   double trim_cpu_seconds_ = 0;  // Of the last trim_heap().
   bool is_disk_space_low_ = false;
+  bool is_disk_failure_logged_ = false;
   bool is_expiry_logged_ = false;
   bool is_stopping_ = false;
   bool must_move_connections_ = false;  // After SIGTERM.

@@ -23,8 +23,10 @@ LoadResult run_slow_gateway(double cpu_share, bool ejects_slow_gateways) {
 constexpr const char* kRecoveryTime = "recovery s of the slow gateway's terminals";
 
 TEST(EjectionTest, TerminalsLeaveAGatewayThatCannotHandOff) {
-  EXPECT_GE(run_slow_gateway(0.1, /*ejects_slow_gateways=*/false).values.at(kRecoveryTime), 8);
-  const LoadResult result = run_slow_gateway(0.1, /*ejects_slow_gateways=*/true);
+  // The share is relative to the steady CPU use of 31%, so each operation takes 29 times as long.
+  constexpr double kCpuShare = 0.112;
+  EXPECT_GE(run_slow_gateway(kCpuShare, /*ejects_slow_gateways=*/false).values.at(kRecoveryTime), 8);
+  const LoadResult result = run_slow_gateway(kCpuShare, /*ejects_slow_gateways=*/true);
   EXPECT_LE(result.values.at(kRecoveryTime), 5);
   EXPECT_GT(result.values.at("3 fault failovers"), 0);
   EXPECT_EQ(result.values.at("all failed terminals"), 0);
