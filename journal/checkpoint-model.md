@@ -12,7 +12,7 @@ idempotent, and its rows are not independent:
 | A row depends on the header | `mark_ended()` reads `position_`; RESUME reads the seal |
 | The header depends on rows | EXPIRE raises `horizon_` to the `end_position` of the rows that it removes |
 
-The model `checkpoints` has one member with all four, and `state_transfer` has three members with elections. Neither is built. [model.md](../docs/internals/model.md) has the bounds and state counts, and
+The model `checkpoints` has one member with all four, and `state_transfer` has three members with elections. [rolling-checkpoints.md](rolling-checkpoints.md) has what was built. [model.md](../docs/internals/model.md) has the bounds and state counts, and
 `model/check.sh MODEL trace MutantNAME` prints each counterexample. With the rules below, a recovered table always equals that of the committed log.
 
 The exhaustive search has three entries. Four exceed 6 GiB, so I ran them once with Spin's hash compaction (`-DHC4 -w28`), which can miss states: no violation in 112 million.

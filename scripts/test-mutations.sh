@@ -131,6 +131,8 @@ check_mutation "answering without a committed fence" ownership/ownership_table.c
   'if (!row || !row->is_fenced)' 'if (!row)'
 check_mutation "keeping the changes that precede a checkpoint" ownership/resumable_state.cpp \
   'changes_.remove_all();' ''
+check_mutation "omitting the records that are applied during a pass" ownership/table_pass.cpp \
+  'PassEntry{entry}' 'PassEntry{{entry.term, entry.position, entry.kind, {}, entry.time}}'
 check_mutation "omitting FIN from a pass" ownership/resumable_state.cpp \
   'has_fin_(image.has_fin)' 'has_fin_(false)'
 check_mutation "confirming a handoff before its activation is committed" connection/server_connection.cpp \

@@ -33,7 +33,7 @@ struct LogNode {
 struct ReplicatedLogConfig {
   std::string node_name;
   std::vector<LogNode> nodes;  // The whole cluster, this node included.
-  // Copies of this node's log, its own included: 2 to 5. A smaller cluster has one copy on each node.
+  // Copies of this node's log, its own included: 1 to 5. A smaller cluster has one copy on each node.
   std::size_t replica_count = 3;
   // A member that is silent for this long, or whose sync takes this long, is replaced.
   Duration member_timeout = std::chrono::seconds{2};

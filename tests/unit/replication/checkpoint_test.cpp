@@ -89,6 +89,22 @@ TEST(CheckpointTest, PowerLossDuringAPassKeepsTheTable) {
   }
 }
 
+TEST(StateTransferTest, NewMemberAcknowledgesOnlyWithItsTableOnDisk) {
+  LargeTableFixture group(4);
+  TestCluster& cluster = group.cluster;
+  cluster.set_drain_mark(group.members[1], true);
+  ASSERT_TRUE(cluster.run_until([&] { return !group.is_member(group.members[1]); }));
+  cluster.kill_node(group.members[2]);
+  ASSERT_TRUE(group.commit_order(2s));
+  for (std::size_t index = 0; index < 4; ++index) {
+    cluster.kill_node(index);
+    cluster.get_disk(index).lose_power();
+  }
+  cluster.get_disk(0).erase_files();
+  for (std::size_t index = 0; index < 4; ++index) cluster.restart_node(index);
+  group.expect_whole_table(group.members[2]);
+}
+
 // Whichever of the two campaigns first, the orders are only in the other one's table.
 TEST(StateTransferTest, MemberThatNeedsReleasedEntriesCannotWinWithoutThem) {
   for (const std::size_t lagging_member : {1, 2}) {
