@@ -53,7 +53,7 @@ a failed disk ends the process, and a missing log is unknown at once. A drain gi
 | Entries are released beyond the pass | `CheckpointTest` |
 | A pass omits erased rows, or the horizon | `TablePassTest` |
 | A new member acknowledges before its pass is stored | Nothing at first. `NewMemberAcknowledgesOnlyWithItsTableOnDisk` was written for it |
-| A refusing voter does not campaign | **Nothing.** Only the model covers that rule of progress |
+| A refusing voter does not campaign | Nothing at first. `MemberThatRefusesALaggingCandidateCampaignsItself` was written for it |
 
 ## Measurements
 

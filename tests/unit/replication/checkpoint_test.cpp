@@ -126,6 +126,32 @@ TEST(StateTransferTest, MemberThatNeedsReleasedEntriesCannotWinWithoutThem) {
   }
 }
 
+// Its promise makes the candidate reject the other member's state, and only the candidate has a query.
+TEST(StateTransferTest, MemberThatRefusesALaggingCandidateCampaignsItself) {
+  LargeTableFixture group;
+  TestCluster& cluster = group.cluster;
+  const auto query_candidate = [&] {
+    return group.workload.query_process(cluster.get_process(2), group.sessions.front(), QueryKind::kFence);
+  };
+  cluster.run_for(3s);
+  cluster.set_sync_delay(2, 10us);
+  cluster.get_process(0).is_paused = true;
+  // The candidate has synced its promise, and its requests are in flight.
+  const std::uint64_t sync_count = cluster.get_log(2).get_statistics().sync_count;
+  const auto has_promised = [&] { return cluster.get_log(2).get_statistics().sync_count > sync_count; };
+  for (int count = 0; count < 100 && !cluster.run_until(has_promised, 8ms); ++count) query_candidate();
+  cluster.set_node_isolated(2, true);
+  cluster.fail_links(2);
+  cluster.get_process(0).is_paused = false;
+  group.commit_more_than_the_cache();
+  ASSERT_EQ(cluster.get_log(0).get_status().election_count, 0);
+
+  cluster.kill_node(0);
+  cluster.set_node_isolated(2, false);
+  for (int count = 0; count < 400 && query_candidate() == kPending; ++count) cluster.run_for(8ms);
+  EXPECT_EQ(query_candidate(), make_delivered(0));
+}
+
 TEST(StateTransferTest, LaggingMemberCatchesUpAndReplacesTheOtherInCommits) {
   LargeTableFixture group;
   TestCluster& cluster = group.cluster;
