@@ -314,7 +314,7 @@ EmbeddedControlPlane::EmbeddedControlPlane(std::function<TimePoint()> clock,
 EmbeddedControlPlane::~EmbeddedControlPlane() = default;
 
 EmbeddedNode& EmbeddedControlPlane::start_node(ReplicatedLogConfig& config, MemoryDisk& disk,
-                                               std::function<void()> change_callback) {
+                                               const std::function<void()>& change_callback) {
   if (implementation_->nodes.empty()) set_nodes(config.nodes);
   std::shared_ptr<MemoryDisk::Attachment>& file = disk.get_attachment();
   if (!file) file = std::make_shared<ViewFile>();

@@ -42,7 +42,7 @@ class EmbeddedControlPlane {
   // outlive this object. The view is on `disk`, and follows its snapshots. `change_callback` runs when the
   // log has new input. The first call also does set_nodes(config.nodes).
   EmbeddedNode& start_node(
-      ReplicatedLogConfig& config, MemoryDisk& disk, std::function<void()> change_callback = [] {});
+      ReplicatedLogConfig& config, MemoryDisk& disk, const std::function<void()>& change_callback = [] {});
   // Publishes the members and their drain marks. The driver gives them to the nodes itself.
   void set_nodes(const std::vector<LogNode>& nodes);
 

@@ -87,7 +87,12 @@ std::vector<MemberOption> MemberSelector::list_options(const std::vector<Member>
     return option.suitability == Suitability::kUnusable ||
            (!context_.peers.is_usable(peer) && (member == nullptr || !member->is_voter));
   });
-  std::ranges::stable_sort(options, {}, &MemberOption::suitability);
+  // A stable sort by insertion.
+  for (auto option = options.begin(); option != options.end(); ++option) {
+    std::rotate(std::ranges::upper_bound(options.begin(), option, option->suitability, {},
+                                         &MemberOption::suitability),
+                option, option + 1);
+  }
   return options;
 }
 
