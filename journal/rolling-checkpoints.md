@@ -77,6 +77,7 @@ Passes at a ratio of 16 instead of 8 and the omission of zeros from small sessio
 | Death of the owner, and the seal | 0.8 ms | 3.3 ms |
 
 `TableSizeTest` enforces the same in basic blocks. With real processes and 50,000 connections, the gateway logged stalls of 76 to 130 ms before, and none of 50 ms or more after.
+**But `large_table.toml` had a p99 of 3.8 to 5.5 s with both programs**, with a `failover_timeout` of 1 s. I suspect that the terminals' pings saturate the gateway's core, and did not establish it. The scenario now has 10 s, and has not run on an idle machine with that.
 
 The four stalled readers now take 353 MiB on their gateway and about 170 MiB on the members; 391 and 208 MiB without the shared blocks.
 
