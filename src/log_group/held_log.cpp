@@ -292,7 +292,19 @@ void HeldLog::write_changes() {
   replica.release_entries(table_.get_index() - 1, context_.config.entry_cache_size);
 }
 
+// The memory of a log that fills slowly then follows the load and not the uptime.
+void HeldLog::release_old_entries() {
+  constexpr Duration kMinCacheAge = 20s;
+  constexpr std::uint64_t kMinCacheSize = std::uint64_t{64} << 10;
+  if (context_.schedule.get_time() >= next_release_time_) {
+    next_release_time_ = context_.schedule.get_time() + kMinCacheAge;
+    aged_index_ = std::exchange(sampled_index_, table_.get_index() - 1);
+  }
+  get_mutable_replica().release_entries(std::min(aged_index_, table_.get_index() - 1), kMinCacheSize);
+}
+
 void HeldLog::run_tick() {
+  release_old_entries();
   get_mutable_replica().free_retired_entries();
   checkpoint_writer_.release_entries(get_replica(), writer_);
   const TimePoint now = context_.schedule.get_time();

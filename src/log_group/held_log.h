@@ -119,6 +119,7 @@ class HeldLog {
   void add_proposal(ProposalQueue::Item item);
   void handle_proposal(const Command& command);
   void exchange_owner_report(Peer& sender, const Message& message);
+  void release_old_entries();
   void run_tick();
   void request_disk_reports();
   void update_next_members();
@@ -158,6 +159,10 @@ class HeldLog {
   std::pair<std::uint64_t, Term> proposal_term_;  // The generation and term in which they were last sent.
   // Until then, the clients of an ejected owner are failing over.
   TimePoint failover_end_time_ = TimePoint::min();
+  // The last applied entry at the last two samples of release_old_entries().
+  std::uint64_t sampled_index_ = 0;
+  std::uint64_t aged_index_ = 0;
+  TimePoint next_release_time_ = TimePoint::min();
   TimePoint term_change_time_ = TimePoint::min();  // The last one within this generation.
   TimePoint table_request_end_time_ = TimePoint::min();
   TimePoint min_expiry_time_ = TimePoint::min();

@@ -7,16 +7,6 @@
 namespace hst::replication {
 namespace {
 
-// Repair and retention need closed generations. A change delays the batches of one commit, which is under
-// 0.1% of them at this size and one order per batch.
-constexpr std::uint64_t kMinGenerationSize = std::uint64_t{8} << 20;
-// If even the shortest commit takes kDistantCommitTime, a change at that size would delay too many batches.
-constexpr Duration kDistantCommitTime = std::chrono::milliseconds{100};
-constexpr std::uint64_t kMinDistantGenerationSize = std::uint64_t{32} << 20;
-// A log that fills slowly closes its generations by age, so that memory follows the load and not the uptime.
-// A gateway of the venue reaches kMinGenerationSize sooner. An idle log stays below kMinOldGenerationSize.
-constexpr Duration kMaxGenerationAge = std::chrono::seconds{20};
-constexpr std::uint64_t kMinOldGenerationSize = std::uint64_t{64} << 10;
 // An ownership is kept for up to one interval more than answer_retention.
 constexpr int kExpiriesPerRetention = 4;
 
@@ -53,7 +43,7 @@ void LogOwner::run_update(bool is_tick) {
   if (auto members = next_members_ ? log->poll_next_members(*next_members_) : std::nullopt) {
     next_members_.reset();
     close_generation(*leader, *std::move(members));
-  } else if (is_generation_complete(*log, *leader)) {
+  } else if (log->has_member_skipped_entries()) {
     close_generation(*leader, log->get_generation().members);
   }
 }
@@ -101,7 +91,6 @@ void LogOwner::run_tick() {
   if (!log) {
     // The first members are final, because they create their copies from the record.
     if (!next_members_ || is_seal_requested_ || std::exchange(is_registered_, true)) return;
-    generation_start_time_ = context_.schedule.get_time();
     LogRecord record = make_record({.log = context_.incarnation,
                                     .number = 1,
                                     .group_version = 1,
@@ -168,20 +157,7 @@ void LogOwner::append_expiry(const HeldLog& log, Leader& leader) {
   }
 }
 
-bool LogOwner::is_generation_complete(const HeldLog& log, const Leader& leader) const {
-  const bool is_old = context_.schedule.get_time() >= generation_start_time_ + kMaxGenerationAge;
-  const bool is_distant = leader.get_shortest_commit_time() >= kDistantCommitTime;
-  const std::uint64_t size_limit = is_old       ? kMinOldGenerationSize
-                                   : is_distant ? kMinDistantGenerationSize
-                                                : kMinGenerationSize;
-  // Each generation starts a pass.
-  return log.get_replica().get_total_size() >=
-             std::max(size_limit, log.get_checkpoint_writer().get_interval_size()) ||
-         log.has_member_skipped_entries();
-}
-
 void LogOwner::close_generation(Leader& leader, std::vector<Member> next_members) {
-  generation_start_time_ = context_.schedule.get_time();
   const HeldLog& log = *find_log();
   std::vector<Incarnation> joined_members;
   for (std::size_t slot = 0; slot < log.get_group().get_member_count(); ++slot) {

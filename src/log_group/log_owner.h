@@ -73,7 +73,6 @@ class LogOwner {
   bool has_spread_quorum(const Group& group) const;
   bool is_needed_by_another_owner() const;
   void append_expiry(const HeldLog& log, Leader& leader);
-  bool is_generation_complete(const HeldLog& log, const Leader& leader) const;
   void close_generation(Leader& leader, std::vector<Member> next_members);
   bool has_joined(const HeldLog& log, std::size_t slot) const;
 
@@ -91,7 +90,6 @@ class LogOwner {
   std::optional<std::uint64_t> expiry_step_index_;
   std::vector<OwnershipKey> unsettled_rows_;
   std::uint64_t min_seal_position_ = 0;
-  TimePoint generation_start_time_;
   TimePoint restart_time_ = kNever;
   bool is_registered_ = false;  // Its record has been requested.
   bool is_established_ = false;

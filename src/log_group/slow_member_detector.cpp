@@ -25,7 +25,13 @@ void SlowMemberDetector::observe_members(const HeldLog& log, TimePoint now) {
     MemberProgress& member = members_[name] = previous ? previous.mapped() : MemberProgress{};
     if (is_new_generation) member.earlier_lag_size += member.lag_size;
     if (synced_index > 0) member.earlier_lag_size = 0;
-    member.lag_size = replica.get_size_from(synced_index);
+    if (is_new_generation) member.synced_size = 0;
+    const std::uint64_t cached_lag_size = replica.get_size_from(synced_index);
+    if (synced_index >= replica.get_first_index() || !previous)
+      member.synced_size = replica.get_total_size() - cached_lag_size;
+    member.lag_size = std::max(
+        cached_lag_size, replica.get_total_size() - std::min(member.synced_size, replica.get_total_size()));
+    member.released_lag_size = member.lag_size - cached_lag_size;
     if (synced_index >= member.awaited_index) {
       member.awaited_index = replica.get_commit_index();
       member.wait_start_time = now;
@@ -40,7 +46,7 @@ void SlowMemberDetector::observe_members(const HeldLog& log, TimePoint now) {
 
 std::uint64_t SlowMemberDetector::get_earlier_lag_size(const std::string& name) const {
   const auto member = members_.find(name);
-  return member == members_.end() ? 0 : member->second.earlier_lag_size;
+  return member == members_.end() ? 0 : member->second.earlier_lag_size + member->second.released_lag_size;
 }
 
 }  // namespace hst::replication

@@ -18,7 +18,8 @@ class SlowMemberDetector {
   void observe_members(const HeldLog& log, TimePoint now);
   // Whether the node has recently been too slow as a member.
   bool is_slow(const std::string& name) const { return hold_down_end_times_.contains(name); }
-  // The bytes of earlier generations that the member has not confirmed, to within one tick of appends.
+  // The bytes of earlier generations and of released entries that the member has not confirmed, to within one
+  // tick of appends.
   std::uint64_t get_earlier_lag_size(const std::string& name) const;
 
  private:
@@ -27,6 +28,8 @@ class SlowMemberDetector {
     TimePoint wait_start_time;
     std::uint64_t lag_size = 0;  // In the generation of the last observation.
     std::uint64_t earlier_lag_size = 0;
+    std::uint64_t synced_size = 0;        // As in Replica::get_total_size().
+    std::uint64_t released_lag_size = 0;  // The part of `lag_size` that has left the memory.
   };
 
   const Duration member_timeout_;

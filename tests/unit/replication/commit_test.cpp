@@ -105,13 +105,12 @@ TEST(CommitTest, MembersThatReceiveOneMessageForTenSecondsAreNotReplaced) {
   EXPECT_EQ(cluster.get_log(0).get_status().member_change_count, 0U);
 }
 
-TEST(CommitTest, PausedMemberMissesGenerationsAndIsRepaired) {
+TEST(CommitTest, PausedMemberMissesReleasedEntriesAndIsRepaired) {
   GroupFixture group;
   constexpr std::size_t kOrderSize = 1 << 20;
   constexpr std::size_t kOrderCount = 60;
   group.cluster.get_process(1).is_paused = true;
   for (std::size_t count = 0; count < kOrderCount; ++count) ASSERT_TRUE(group.commit_order(10ms, kOrderSize));
-  EXPECT_GT(group.cluster.get_log(0).get_status().generation, 5U);
 
   const std::size_t initial_size = group.cluster.get_process(0).sent_size;
   group.cluster.get_process(1).is_paused = false;
@@ -126,17 +125,16 @@ TEST(CommitTest, PausedMemberMissesGenerationsAndIsRepaired) {
   group.workload.check_disks({1});
 }
 
-TEST(CommitTest, SlowLogClosesItsGenerationsByAgeAndAnIdleLogDoesNot) {
+// Each generation becomes a span, and thus a record.
+TEST(CommitTest, NeitherSizeNorAgeEndsAGeneration) {
   GroupFixture group;
-  const auto get_generation = [&] { return group.cluster.get_log(0).get_status().generation; };
-  const std::uint64_t first_generation = get_generation();
+  const std::uint64_t first_generation = group.cluster.get_log(0).get_status().generation;
   for (int second = 0; second < 50; ++second) {
-    ASSERT_TRUE(group.commit_order(10ms, 5000));
+    ASSERT_TRUE(group.commit_order(10ms, 400'000));
     group.cluster.run_for(1s);
   }
-  EXPECT_EQ(get_generation(), first_generation + 2);
   group.cluster.run_for(60s);
-  EXPECT_EQ(get_generation(), first_generation + 2);
+  EXPECT_EQ(group.cluster.get_log(0).get_status().generation, first_generation);
 }
 
 TEST(CommitTest, IdleCostIsIndependentOfTheClusterSize) {

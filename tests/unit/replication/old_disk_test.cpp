@@ -8,10 +8,16 @@ namespace {
 
 // Nodes 0 and 1 have snapshots. Node 2 gets one later order, and then misses one that the others acknowledge.
 struct OldDiskFixture : GroupFixture {
-  explicit OldDiskFixture(bool changes_generation = false) {
+  explicit OldDiskFixture(bool changes_generation = false)
+      : GroupFixture({.entry_cache_size = changes_generation ? 256 : ClusterOptions{}.entry_cache_size}) {
     cluster.run_for(1s);
     for (const std::size_t index : {0, 1}) snapshots.push_back(cluster.get_disk(index).take_snapshot());
-    EXPECT_TRUE(commit_order(1s, changes_generation ? 100'000 : 100));
+    // A member that skips entries makes the owner start a generation with the same members.
+    cluster.set_node_isolated(2, changes_generation);
+    for (int count = 0; count < (changes_generation ? 10 : 1); ++count)
+      EXPECT_TRUE(commit_order(1s, changes_generation ? 10'000 : 100));
+    if (changes_generation) cluster.fail_links(2);
+    cluster.set_node_isolated(2, false);
     cluster.run_for(changes_generation ? 25s : 3s);
     EXPECT_EQ(cluster.get_log(0).get_status().generation > 1, changes_generation);
     cluster.set_node_isolated(2, true);
