@@ -11,7 +11,6 @@ void FastQuorum::handle_commit(std::uint64_t commit_index, const Supporters& sup
   for (; !uncommitted_.empty() && uncommitted_.front().end_index <= commit_index; uncommitted_.pop_front())
     sample = now - uncommitted_.front().append_time;
   if (!sample) return;
-  shortest_commit_time_ = std::min(*sample, shortest_commit_time_.value_or(*sample));
   if (usual_commit_time_ == 0s) usual_commit_time_ = std::min(*sample, kRaceInterval);
   // A late commit must not delay the reaction to the next one by much.
   usual_commit_time_ += (std::min(*sample, get_late_commit_time()) - usual_commit_time_) / 8;

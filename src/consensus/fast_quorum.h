@@ -23,8 +23,6 @@ class FastQuorum {
   void handle_commit(std::uint64_t commit_index, const Supporters& supporters, TimePoint now);
   // When the member in `slot`, which got its last entries at `last_send_time`, needs the uncommitted ones.
   TimePoint get_send_time(std::size_t slot, TimePoint last_send_time) const;
-  // Zero before the first commit.
-  Duration get_shortest_commit_time() const { return shortest_commit_time_.value_or(0s); }
 
  private:
   struct UncommittedEntry {
@@ -37,7 +35,6 @@ class FastQuorum {
   std::deque<UncommittedEntry> uncommitted_;  // EndpointConfig::max_uncommitted_bytes bounds it.
   std::bitset<kMaxMemberCount> standby_slots_;
   Duration usual_commit_time_{};
-  std::optional<Duration> shortest_commit_time_;
 };
 
 }  // namespace hst::replication

@@ -41,7 +41,6 @@ class Leader {
 
   // Zero if the member has acknowledged nothing in this term.
   std::uint64_t get_synced_index(std::size_t slot) const { return streams_[slot].synced_index; }
-  Duration get_shortest_commit_time() const { return fast_quorum_.get_shortest_commit_time(); }
 
  private:
   struct Stream {
