@@ -176,6 +176,16 @@ TEST(ChunkStoreTest, DamagedChunkServesItsOtherBlocksUntilItIsReplaced) {
   EXPECT_TRUE(holder.read_files() == intact_files);
 }
 
+TEST(ChunkStoreTest, ScrubberFindsADeletedFileWithinSeconds) {
+  Holder holder;
+  holder.append_entries({0, 30});
+  holder.advance_time(std::chrono::minutes{1});
+  holder.disk.remove_file(format_chunk_name(holder.find_chunk(10)));
+  holder.advance_time(std::chrono::seconds{6});
+  EXPECT_EQ(holder.list_ranges(), (std::vector<IndexRange>{{0, 10}, {20, 30}}));
+  EXPECT_EQ(std::ranges::count(holder.events, Kind::kDamaged), 1);
+}
+
 TEST(ChunkStoreTest, ScrubberFindsDamagedAndMissingFilesWithinADay) {
   Holder holder;
   holder.append_entries({0, 30});
