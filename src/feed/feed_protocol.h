@@ -123,8 +123,9 @@ struct ReadReply {
   std::uint64_t begin_index = 0;
   std::vector<SelectedEntry> entries;
   bool ends_with_seal = false;
-  bool ends_with_loss = false;  // Committed entries may be missing before the last one.
-  HST_WIRE_FIELDS(log, begin_index, entries, ends_with_seal, ends_with_loss)
+  bool ends_with_loss = false;          // Committed entries may be missing before the last one.
+  std::uint64_t previous_position = 0;  // Of the entry before `begin_index`.
+  HST_WIRE_FIELDS(log, begin_index, entries, ends_with_seal, ends_with_loss, previous_position)
 };
 
 using Reply = std::variant<Inventory, ReadReply>;

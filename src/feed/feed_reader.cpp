@@ -234,7 +234,7 @@ void FeedReader::handle_read_reply(const std::string& node_name, ReadReply reply
   if (log.prober.is_expected(reply)) {
     log.prober.skip_reply(node_name, reply, now);
     log.probed_index = reply.begin_index;
-    skip_empty_range(id, log, reply.entries.front());
+    skip_empty_range(id, log, reply);
   }
   if (streams_ && log.scanner.is_expected(reply)) add_scanned_reply(node_name, reply, now);
   if (!log.fetcher.is_expected(reply)) return;

@@ -92,7 +92,7 @@ class FeedReader {
   void skip_missing_range(Incarnation id, ActiveLog& log, std::uint64_t index);
   void add_skipped_range(Incarnation id, ActiveLog& log, storage::IndexRange range);
   void apply_skipped_ranges(Incarnation id, ActiveLog& log);
-  void skip_empty_range(Incarnation id, ActiveLog& log, const SelectedEntry& next_entry);
+  void skip_empty_range(Incarnation id, ActiveLog& log, const ReadReply& next_entries);
   void skip_empty_suffix(Incarnation id, ActiveLog& log);
   bool try_skip_dependency(const Dependency& dependency, std::uint64_t round);
   void skip_lost_entries();

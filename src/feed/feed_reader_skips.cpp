@@ -84,23 +84,25 @@ void FeedReader::skip_lost_entries() {
 
 // Each entry with records raises a log's position, so the positions around a missing range can
 // prove that it has none.
-void FeedReader::skip_empty_range(Incarnation id, ActiveLog& log, const SelectedEntry& next_entry) {
+void FeedReader::skip_empty_range(Incarnation id, ActiveLog& log, const ReadReply& next_entries) {
   const auto& entries = log.fetcher.get_entries();
   const std::uint64_t position =
       entries.empty() ? cursor_.positions.at(id).committed_position : entries.back().position;
-  if (log.has_links && next_entry.index > log.fetcher.get_end_index() &&
-      next_entry.position == position + (next_entry.is_empty() ? 0 : 1))
-    log.fetcher.skip_to(next_entry.index);
+  if (log.has_links && next_entries.begin_index > log.fetcher.get_end_index() &&
+      next_entries.previous_position == position)
+    log.fetcher.skip_to(next_entries.begin_index);
 }
 
-// Likewise for the position of the seal. Requires that no entry of `log` is buffered.
+// Likewise for the position of the seal, or of a member's last applied entry. Requires that no entry of `log`
+// is buffered.
 void FeedReader::skip_empty_suffix(Incarnation id, ActiveLog& log) {
   FeedCursor::Position& position = cursor_.positions.at(id);
   const LogView& view = table_.get_log(id);
-  if (position.entry_index >= view.get_end_index() || view.end->may_lack_entries ||
-      view.end->position != position.committed_position)
-    return;
-  position.entry_index = view.get_end_index();
+  const std::uint64_t end_index =
+      view.find_empty_range_end(position.entry_index, position.committed_position);
+  if (end_index <= position.entry_index) return;
+  position.entry_index = end_index;
+  is_catch_up_check_due_ = true;
   log.fetcher.skip_to(position.entry_index);
 }
 

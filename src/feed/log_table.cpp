@@ -45,6 +45,16 @@ std::uint64_t LogView::find_gap_end(std::uint64_t index) const {
   return std::max(gap_end, index);
 }
 
+std::uint64_t LogView::find_empty_range_end(std::uint64_t index, std::uint64_t position) const {
+  if (end) return !end->may_lack_entries && end->position == position ? end->index : index;
+  std::uint64_t applied_index = index;
+  for (const auto& [name, log] : holders) {
+    if (log.member.applied_position == position)
+      applied_index = std::max(applied_index, log.member.applied_index);
+  }
+  return std::min(applied_index, find_gap_end(index));
+}
+
 std::vector<storage::IndexRange> LogView::list_expired_ranges(std::uint64_t index) const {
   core::RangeSet<std::uint64_t> indexes;
   if (index < expired_index) indexes.insert({index, expired_index});

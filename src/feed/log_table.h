@@ -38,6 +38,9 @@ struct LogView {
   std::vector<std::string> list_holders(std::uint64_t index) const;
   // The end of the committed entries from `index` on that no node holds: `index` if there are none.
   std::uint64_t find_gap_end(std::uint64_t index) const;
+  // The end of the entries from `index` on that are known to have no records, if `position` precedes them. In
+  // an open log, it includes only entries that no node holds.
+  std::uint64_t find_empty_range_end(std::uint64_t index, std::uint64_t position) const;
   // From `index` on.
   std::vector<storage::IndexRange> list_expired_ranges(std::uint64_t index) const;
 };

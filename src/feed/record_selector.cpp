@@ -36,6 +36,8 @@ ReadReply select_records(Incarnation log, const storage::ChunkEntries& entries,
                          const Subscription& subscription) {
   ReadReply reply{log, entries.range.begin};
   entries.visit_entries([&](std::uint64_t index, const storage::EntryView& entry) {
+    if (reply.entries.empty())
+      reply.previous_position = entry.position - (entry.kind == storage::kRecordsEntryKind ? 1 : 0);
     SelectedEntry selected{index, entry.position, entry.time};
     storage::visit_entry_records(entry, [&](std::uint64_t record_index, const storage::Record& record) {
       if (const auto* delivery = std::get_if<DeliveryRecord>(&record))

@@ -125,9 +125,13 @@ storage::OpenCopies LogRegistry::list_open_copies() const {
   for (const auto& [id, log] : logs_) {
     const Generation& generation = log.get_generation();
     const auto member = std::ranges::find(generation.members, context_.incarnation, &Member::original);
-    copies[id] = {generation.number, count_voters(generation.members),
-                  member != generation.members.end() && member->is_voter, log.get_replica().get_end_index(),
-                  log.get_table().is_sealed()};
+    copies[id] = {generation.number,
+                  count_voters(generation.members),
+                  member != generation.members.end() && member->is_voter,
+                  log.get_replica().get_end_index(),
+                  log.get_table().is_sealed(),
+                  log.get_table().get_index(),
+                  log.get_table().get_position()};
   }
   return copies;
 }

@@ -13,9 +13,11 @@ struct OpenCopy {
   bool is_original = false;     // It votes, and has run since the generation began, so it has lost no entry.
   std::uint64_t end_index = 0;  // Of its entries, committed or not.
   bool is_sealed = false;
+  std::uint64_t applied_index = 0;     // The entries before it are committed.
+  std::uint64_t applied_position = 0;  // Of the last of those.
 
   bool operator==(const OpenCopy&) const = default;
-  HST_WIRE_FIELDS(generation, voter_count, is_original, end_index, is_sealed)
+  HST_WIRE_FIELDS(generation, voter_count, is_original, end_index, is_sealed, applied_index, applied_position)
 };
 using OpenCopies = std::map<Incarnation, OpenCopy>;
 

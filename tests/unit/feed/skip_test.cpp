@@ -156,6 +156,42 @@ TEST_F(FeedSkipTest, ExpiredEntriesWithoutRecordsDoNotBlock) {
   EXPECT_FALSE(reader->get_status().has_skipped_records);
 }
 
+TEST(ExpiredIdleLogTest, BlocksOnlyIfARecordIsUnread) {
+  for (const bool has_unread_record : {false, true}) {
+    FeedHarness harness(/*has_replication=*/true);
+    harness.commit_orders("a", "alice", "v");
+    harness.start_consumer();
+    harness.run_for(1s);
+    if (has_unread_record) harness.commit_orders("a", "alice", "w");
+    harness.commit_snapshot("a", /*is_copied=*/true);
+    const Incarnation log = harness.get_log("a");
+    storage::OpenCopy& copy = harness.nodes.at("a").open_copies[log];
+    copy.applied_index = harness.end_indexes[log];
+    copy.applied_position = harness.end_positions[log];
+    harness.raise_floor(log, harness.end_indexes[log]);
+    harness.restart_consumer();
+    harness.run_for(1s);
+    EXPECT_EQ(harness.reader->is_caught_up(), !has_unread_record);
+    EXPECT_FALSE(harness.reader->get_status().has_skipped_records);
+  }
+}
+
+TEST_F(FeedSkipTest, ExpiredEntriesBeforeABatchOfAnotherAccountDoNotBlock) {
+  commit_orders("a", "bob", "x");
+  commit_orders("a", "alice", "v");
+  start_consumer({.account = "alice"});
+  run_for(1s);
+  commit_snapshot("a", /*is_copied=*/true);
+  const std::uint64_t floor_index = end_indexes[get_log("a")];
+  commit_orders("a", "bob", "y");
+  commit_orders("a", "alice", "w");
+  raise_floor(get_log("a"), floor_index);
+  restart_consumer({.account = "alice"});
+  run_for(1s);
+  EXPECT_EQ(received["alice"], "vw");
+  EXPECT_TRUE(reader->is_caught_up());
+}
+
 TEST_F(FeedSkipTest, CursorAheadOfAllNodesIsNamedAndOtherTrafficIsNoProgress) {
   commit_orders("a", "alice", "v");
   start_consumer({.cursor = {{{kLog, {.entry_index = 3}}}}});
