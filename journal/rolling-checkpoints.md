@@ -88,5 +88,4 @@ On loopback the sender also pays for the delivery to each terminal. The next ste
 
 - Let the owner apply its table on another thread, or keep no output in it: its send buffers have the same bytes.
 - Omit the repeated key of an order's three records, which is 23 of its 365 bytes (calculated). `decode_record()` is stateless, and chunks copy records verbatim, so I left it.
-- Drop the periodic CLOSE in `LogOwner::is_generation_complete()`. Segments needed it, passes have their own trigger, and each one holds the batches for a commit.
 - Send a transfer's parts as background messages. Only the last part must precede the APPEND.
