@@ -19,6 +19,18 @@ A segment was prewritten, written and compacted: 3,720 bytes on three disks for 
 | Conversion into a subdirectory | A marker that is a segment of version 4 | One rename activates the new format and makes every release refuse it |
 | `src/migration` | `src/storage/migration` | `DeliveryLog` and the C API open old directories too, and `src/migration` belongs to the server library |
 
+## Measurements
+
+`hst_bench order_profile` ran three times on four cores of a busy host. The earlier figures come from a quiet one.
+
+| | Segments | Journal and chunks | Target |
+|---|---|---|---|
+| 50,000 orders/s: written bytes per order | 3,720 | 2,117 (2,070-2,142) | 1,800 |
+| 50,000 orders/s: us per order | 34.3 | 29.5 (29.4-30.1) | 24 |
+| 3,333 orders/s: us per order | 188 | 193 (181-205) | |
+
+The load generator fell behind in all runs at 50,000 orders/s. That enlarges the batches, so both figures may be too low. In the load simulator, the acknowledgements on peer links fell from 1.37 to 0.78 per order.
+
 ## Wrong guesses and failures
 
 - **Any damage must drop the uncommitted entries.** Only a gap with a later batch must: at the end of the journal, they are a valid prefix and may be committed elsewhere. The test with a destroyed block found it.
@@ -28,6 +40,8 @@ A segment was prewritten, written and compacted: 3,720 bytes on three disks for 
 - **An old expired index is a floor.** The fixture with an archive showed that the release's feed still returned entries which only some holders had expired. As a floor, the upgrade would have deleted them everywhere. It is now a field of the log's record that removes nothing.
 - **The old replay can run first, and the new one continue.** That is wrong for one unconverted directory among converted ones. Segments are one more source of entries instead.
 - A spare that is needed only at the peak of a cycle is never written, so it aged out and was created again in each cycle. Being the spare now counts as a use.
+- **An owner frees a sparse file by a new generation**, as it freed a segment. An idle log on a busy node then closed a generation, and made a span, for each journal file. It now appends its entries again, as a member does.
+- A fault test that scales a slowdown by the steady CPU use became 12% harsher when that use fell. The earlier code had the same tail at the same absolute slowdown.
 - Nodes that never became ready looked like a stuck journal. The event loop's task list dropped a driver that another woke while sending; the slower start only made it frequent.
 
 ## Not done
