@@ -308,7 +308,8 @@ TEST_F(AccountDeploymentTest, NodesWithoutAccountsCreateTheRegistryAndKeepAdopte
 
 TEST_F(AccountTest, ApplicationWithAccountsNeedsAReplicatedLog) {
   is_replicated_ = false;
-  EXPECT_THAT([&] { start_node(get_gateway(0)); }, testing::ThrowsMessage<Error>(HasSubstr("replicated log")));
+  EXPECT_THAT([&] { start_node(get_gateway(0)); },
+              testing::ThrowsMessage<Error>(HasSubstr("replicated log")));
 }
 
 }  // namespace
