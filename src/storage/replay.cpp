@@ -50,7 +50,7 @@ class Replay {
 
   // Returns whether it has reached the log's end.
   bool replay_log(StoredLog& log) {
-    std::ranges::stable_sort(log.ranges, {}, [](const StoredRange& stored) { return stored.range.begin; });
+    log.ranges.sort([](const auto& left, const auto& right) { return left.range.begin < right.range.begin; });
     cursor_ = {};
     for (auto next = log.ranges.begin();
          !cursor_.is_sealed && (log.end_index == 0 || cursor_.index < log.end_index);) {

@@ -19,7 +19,7 @@ ChunkReader* open_chunk(StoredRange::ChunkFile& file) {
   return file.reader ? &*file.reader : nullptr;
 }
 
-std::optional<std::string> read_owner_name(std::vector<StoredRange>& ranges) {
+std::optional<std::string> read_owner_name(std::list<StoredRange>& ranges) {
   for (StoredRange& range : ranges) {
     auto* file = std::get_if<StoredRange::ChunkFile>(&range.source);
     if (file != nullptr && open_chunk(*file) != nullptr)

@@ -1,6 +1,8 @@
 // What log directories hold, for a reader that takes no lock: their chunks, journals, archives and segments.
 #pragma once
 
+#include <list>
+
 #include "hst/delivery_log.h"
 #include "storage/chunks/chunk_reader.h"
 #include "storage/chunks/chunk_writer.h"
@@ -43,7 +45,7 @@ struct StoredLog {
   std::uint64_t floor = 0;
   std::uint64_t end_index = 0;  // Zero if only a seal can tell.
   std::uint64_t min_end_index = 0;
-  std::vector<StoredRange> ranges;
+  std::list<StoredRange> ranges;
   // Follows the last delivery record in a journal that is not known to be committed.
   std::uint64_t undecided_end_index = 0;
   std::optional<std::string> staleness_warning;  // It may have continued elsewhere, unless it is sealed.

@@ -19,9 +19,8 @@ struct LinkKeyTest : testing::Test {
               test.now),
           party(credentials->get_identity(), endpoint.set_link_key_issuer(test.issuer)) {}
 
-    void add_key(const LinkKeyParty& acceptor) {
-      ASSERT_EQ(endpoint.add_link_keys(party.get_subject(), std::array{acceptor.issue_key(party)}),
-                Status::kOk);
+    void add_key(const LinkKeyParty& peer) {
+      ASSERT_EQ(endpoint.add_link_keys(party.get_subject(), std::array{peer.issue_key(party)}), Status::kOk);
     }
 
     std::shared_ptr<const Credentials> credentials;
