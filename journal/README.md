@@ -11,11 +11,13 @@ Each file records one decision: the problem, the options with their measurements
 | [accounts](accounts.md) | Accounts |
 | [af-xdp](af-xdp.md) | AF_XDP beside the kernel's socket |
 | [assumptions-review](assumptions-review.md) | Review of assumptions and cryptography |
+| [background-traffic](background-traffic.md) | Background traffic yields to orders |
 | [baseline](baseline.md) | Baseline |
 | [benchmark-review](benchmark-review.md) | Fairness review of the benchmarks |
 | [best-tcp-peers](best-tcp-peers.md) | Comparing with the best TCP design |
 | [bridge-delivery](bridge-delivery.md) | Every byte through the TCP bridge |
 | [checkpoint-model](checkpoint-model.md) | Rolling checkpoints, model-checked |
+| [chunks-and-feed](chunks-and-feed.md) | Chunks, and the feed on the controller's records |
 | [ci-time](ci-time.md) | The time and the reliability of CI |
 | [ci-upgrade-and-leak-checks](ci-upgrade-and-leak-checks.md) | CI had no check of an upgrade from 2aa85e4, of leaks, or of the node under a sanitizer |
 | [client-connector](client-connector.md) | One client connector |
@@ -38,6 +40,8 @@ Each file records one decision: the problem, the options with their measurements
 | [drain-overload](drain-overload.md) | Overload during a lossy drain |
 | [drain-pacing](drain-pacing.md) | The pace of a drain |
 | [drain-tail](drain-tail.md) | The slowest handoffs of a lossy drain |
+| [edge-independent-test](edge-independent-test.md) | An independent test of the edge and its clients |
+| [edge](edge.md) | The edge |
 | [endpoint-durability](endpoint-durability.md) | Who makes a record durable |
 | [exchange-example](exchange-example.md) | Orders and fills between a gateway and a matching engine |
 | [failover-scenarios](failover-scenarios.md) | Checking replicated logs in scenarios |
@@ -56,6 +60,7 @@ Each file records one decision: the problem, the options with their measurements
 | [group-of-one](group-of-one.md) | One copy as a group of one |
 | [handoff-cpu](handoff-cpu.md) | CPU per handoff, and the other costs against release 0.1.0 |
 | [handoff-credit](handoff-credit.md) | Credit for handoffs, and the datagrams of a handoff |
+| [handoff-delay-causes](handoff-delay-causes.md) | Where a handoff's delay goes |
 | [handoff-model](handoff-model.md) | Making three chained handoffs searchable |
 | [handoff-pacing](handoff-pacing.md) | Pacing and batching of handoffs |
 | [handoff-trade-offs](handoff-trade-offs.md) | Handoff trade-offs |
@@ -67,12 +72,15 @@ Each file records one decision: the problem, the options with their measurements
 | [independent-check-of-the-redesign](independent-check-of-the-redesign.md) | An independent check of the redesign |
 | [index-memory](index-memory.md) | Memory and disk bounds of the delivery log |
 | [journal-and-chunks](journal-and-chunks.md) | Proposal: the journal and chunks |
+| [journal-format](journal-format.md) | The journal, and the switch from segments |
 | [language-bindings](language-bindings.md) | C and Python APIs |
 | [limits-of-the-quorum-rule](limits-of-the-quorum-rule.md) | Waits and memory that the quorum rule requires |
 | [load-simulator](load-simulator.md) | Reproducing the load failures in the simulator |
+| [log-records](log-records.md) | Records instead of tombstones |
 | [log-sync](log-sync.md) | Inline or pipelined sync, prewritten segments, and when to commit |
 | [lossy-drain-copies](lossy-drain-copies.md) | `lossy_drain` misses its limits on 8 cores |
 | [lossy-peers](lossy-peers.md) | Comparing under packet loss, and with other stores |
+| [mass-failover](mass-failover.md) | The failover of 10,000 connections |
 | [metadata-stores](metadata-stores.md) | The controller's stores |
 | [metrics-server](metrics-server.md) | The metrics server |
 | [mtu-black-hole](mtu-black-hole.md) | Detecting a lower path MTU |
@@ -86,6 +94,7 @@ Each file records one decision: the problem, the options with their measurements
 | [peer-links](peer-links.md) | Peer links on demand |
 | [peer-review](peer-review.md) | Review of the benchmark peers |
 | [placement](placement.md) | Placement cost |
+| [pre-shared-keys](pre-shared-keys.md) | Pre-shared keys for resumes and first contacts |
 | [redundancy-budget](redundancy-budget.md) | One timeout, one loss estimate and one redundancy budget |
 | [redundancy-under-congestion](redundancy-under-congestion.md) | Redundancy that cannot sustain its own loss |
 | [release-figures](release-figures.md) | The figures of release e07677a |
@@ -99,6 +108,7 @@ Each file records one decision: the problem, the options with their measurements
 | [replication-implementation](replication-implementation.md) | Implementing the log group |
 | [resume-handshake](resume-handshake.md) | How a client resumes |
 | [revocation](revocation.md) | Revocation and external credentials |
+| [rolling-checkpoints](rolling-checkpoints.md) | Rolling checkpoints |
 | [runner-coordination](runner-coordination.md) | Coordinating a run without a coordinator |
 | [sealed-logs](sealed-logs.md) | Sealed logs and deposed leaders after several lost disks |
 | [sealed-targets](sealed-targets.md) | Handoffs to a node whose log is sealed |
@@ -107,9 +117,11 @@ Each file records one decision: the problem, the options with their measurements
 | [session-events](session-events.md) | Ending a session that nobody owns |
 | [simulator-failover](simulator-failover.md) | Checking commits, fences and resumes in simulation |
 | [simulator](simulator.md) | Reaching every handoff transition in simulation |
+| [slow-gateways](slow-gateways.md) | Ejecting a slow gateway |
 | [slow-members](slow-members.md) | Replacing a member that lags |
 | [soak-results](soak-results.md) | What the soaks reported (open) |
 | [socket-calls](socket-calls.md) | recvmmsg and sendmmsg, io_uring or AF_XDP |
+| [spans](spans.md) | Repair and retention by records |
 | [stored-data-faults](stored-data-faults.md) | Wrong clocks, foreign directories and volatile caches |
 | [structure-review](structure-review.md) | Structure review |
 | [suspicion](suspicion.md) | What a suspicion costs |

@@ -2,7 +2,7 @@
 
 **Problem.** Each commit takes its own 4 KiB block, and replies and session state outlive the resumes that need them. The target is 700 retained bytes per order of 160 bytes, over three copies.
 
-**Design.** A worker rewrites each finished segment under the same name ([delivery-log.md](../docs/internals/delivery-log.md#compaction)). The catalog changes only after a sync, so the worker drops nothing
+**Design.** A worker rewrites each finished segment under the same name. The catalog changes only after a sync, so the worker drops nothing
 that a crash could make current again. A removed record leaves one byte, because feed cursors count the records of an entry.
 
 ## Measurements

@@ -63,6 +63,6 @@ These failovers come in bursts in a few seeds, so the first row is weak evidence
 |---|---|
 | Keepalive intervals | Idle terminals that repeated a keepalive like lost data would send about 16 instead of 4 during a delay of 2 s. That is calculated, not measured |
 | The ping after a pause of the input | A client that only receives would notice a dead owner after 5 s instead of 0.3 s (`ClientThatOnlyReceivesNoticesADeadOwnerBeforeItsKeepalive`) |
-| The adaptive timeout of a repair's part | It waits for a disk and a transfer, not for a sign of life. With a fixed one, a link that needs 12 s for a part [fills with repetitions](../tests/unit/storage/repair_test.cpp) |
+| The adaptive timeout of a repair's part | It waits for a disk and a transfer, not for a sign of life. With a fixed one, a link that needs 12 s for a part [fills with repetitions](../tests/unit/log_repair/repair_test.cpp) |
 
 **Wrong guess.** We expected much less code. The servers' side shrank, but the detector and the clients' backoff took most of that.

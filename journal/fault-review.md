@@ -17,7 +17,7 @@ were read and not run against e07677a.
 | Seven days of retention. A node starts with an empty disk and a clock 8 days **behind**, gets its copies, and has its clock corrected. Replace the other two disks in turn, each after a healthy status | All records are lost, and the feed exits with status 0; 2 of 2 runs. Without the offset, nothing is lost. The node expires the segments at once with a due time in the past, which the others accept | Fixed by "Expire a segment by age only if its entries are too old"; 3 of 3 runs lost nothing with it |
 | Copy one of three disks. Restart all nodes in turn, wait for `answer_retention`, and replace the other two disks in turn. The first node returns with the copy | The feed exits with status 1 after 2,000 of 4,000 bytes, also after a restart; 2 of 2 runs. Repair restores no tombstones, so ended generations are revived and get a seal that records a loss. `--skip-missing` prints every byte. The feed of e07677a ignored that seal and exited with status 0 | Fixed by "Retire a revived generation instead of sealing its log twice"; 2 of 2 runs. Not repeated after the next fix |
 | The audit case `sealed_log_two_empty_disks`, with that fix | A log stayed under-replicated in the full audit. Of 21 further runs 2 timed out, against 0 of 24 before the fix | Fixed by "Keep a copy whose seal repair reports before its commit"; 60 of 60 runs passed |
-| Start a node on another cluster's directory that e07677a wrote last | It has no `owner-*` file yet, so the node adopts it, and the feed delivers the other cluster's orders | Open, and [documented](../docs/internals/delivery-log.md#recovery) |
+| Start a node on another cluster's directory that e07677a wrote last | It has no `owner-*` file yet, so the node adopts it, and the feed delivers the other cluster's orders | Open, and [documented](../docs/operations/known-issues.md) |
 | One machine trades with a drained node as its second failure domain, and both stop. Another machine starts | The feed exited with status 0 and no order | Fixed |
 | Two nodes trade alone and die. `hst ctl drain` of one fails, but leaves its mark | The same | Fixed |
 | A cluster that once had three copies runs with one. Drain and stop a gateway | The same | Fixed |

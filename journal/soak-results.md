@@ -3,7 +3,7 @@
 **Found by** a model running `scripts/audit.sh --soak`. [The audit's manual](../docs/internals/audit.md#results) has the figures of the run at 9a191ae.
 
 **`check_durability`.** It reported 153 records of `orders`, all 153 to 189 s older than the last one. Retention by size kept between two and three minutes, so they lay at its limit, and outside the period that the check requires.
-The check reported them because earlier records of their epochs had survived. Each holder expires by its own size, and [still serves](../docs/internals/delivery-log.md#expiry) what it has below another's expired index.
+The check reported them because earlier records of their epochs had survived. Each holder expires by its own size, and still serves what it has below another's expired index.
 The new consumer exited with status 0, and a missing range that is not known as expired is meant to block it. We did not read these ranges from the disks. An earlier soak had 1,037 such reports, and its disks showed them as expired.
 The check is unchanged, because the record does not name an entry's holders, so no replacement would be as strict.
 

@@ -7,10 +7,10 @@ The question for each test was whether the promise that it protected is still te
 
 | Test | What was lost | Now |
 |---|---|---|
-| `HeavyLossTest.CommitsNeedNoRetransmissionWhilePeerLinksBatch` | Its workload changed from a queue of 20 ms to a distance of 20 ms, because the new redundancy budget sends no copies into a queue. With the original workload the p99 is 144 ms, and the limit is 60 | Both run. The original is an expected failure and a known issue |
+| `HeavyLossTest.CommitsNeedNoRetransmissionWhilePeerLinksBatch` | Its workload changed from a queue of 20 ms to a distance of 20 ms, because the new redundancy budget sends no copies into a queue. With the original workload the p99 is 144 ms, and the limit is 60 | Both run. The original was an expected failure until the [budget was corrected](handoff-delay-causes.md), and passes again with its workload and limit |
 | `CtlAndTheFeedRejectARevokedNodeIfTheyStartWithoutEtcd` | Without a controller, `hst ctl status` now warns instead of rejecting a revoked node. The test asserted the warning | A loss of the product. `test_ctl_rejects_revoked_node_without_a_controller` is an expected failure and a known issue |
 | `test_only_new_nodes_on_new_machines_start_no_empty_account` | It became a plain test, but the controller survived the replacement of all machines, and any failed logon passed | It requires the nodes' refusal. With a new controller the accounts still start empty, which is again an expected failure |
-| Upgrades from e07677a, 2aa85e4 and 2217f52b | With the mixed clusters went two promises that need none: new clients on released nodes, and released consumers on upgraded nodes | Restored. They pass with 2217f52b; the two older programs were not built for this check |
+| Upgrades from e07677a, 2aa85e4 and 2217f52b | With the mixed clusters went two promises that need none: new clients on released nodes, and released consumers on upgraded nodes | Restored; the second was later withdrawn, as below. They pass with 2217f52b; the two older programs were not built for this check |
 | `test_older_store_restores_no_cleared_override` | It watched for 3 s instead of 10 | 10 s; passes |
 | `NodeTakesNoAddressesFromASavedListThatLacksIt` | Its replacement tests another branch of the filter | Both are tested; passes |
 | `ConcurrentWritersLoseNoChange` | Deleted with the file store | `test_concurrent_commands_lose_no_change`; passes |
@@ -55,3 +55,65 @@ The other gateway can then close its connections after 5 s instead of waiting fo
 | `EarlierToolTest`, two tests of store version 1, rolling upgrades | Nodes of different releases no longer link. Rolling restarts of one release keep their tests |
 
 Expected failures that became plain tests with the same fault: an isolated majority with read-only credentials, a missed second drain, and the revocations that a restored etcd lacks.
+
+# The journal, chunks, spans and records of logs
+
+A model that wrote none of these changes read the changed tests in `git diff -M a8daa6be fb916e5c -- tests sim/venue scenarios`, and compared the names of all tests.
+**It built and ran nothing.** It compared most deleted files with their successors by test name only, and did not read the harnesses of the feed and the storage, or the fuzzers. No existing scenario file changed.
+
+## Weaker
+
+| Test | What was lost | Remedy |
+|---|---|---|
+| `CheckpointTest.ChangeOfMembersWritesTheTableInSmallCommits...` | Its limit of 256 KiB applies to `*.segment` files, of which there are none, so that assertion always passes | Measure `journal-*`, and require a size above 0 |
+| `limit_cpu` in a scenario | That it explains a failover is right, because an ejection causes failovers by design. But it counts as a pause, so from two thirds of `liveness_timeout` on it also explains a timeout of a class without a `failover_timeout` | Count it as a cut between servers |
+| `scenarios/recovery.toml` | It limits all gateways for 18 of its 20 s and has no `[expect]`, so any number of failovers by overload now passes | Expect `connections.failed = 0` |
+| The simulator's ejections | They are a new fault, and every check of bytes and final offsets still applies. But one ejection excuses every later failover on any node, and with accounts every close, in a run that had no such excuse before | Excuse only the sessions of the ejected node |
+| `test_snapshot_omits_output_that_idle_sessions_have_saved` | The limit rose from 3 MiB for a file to 12 MiB for a journal that takes 2.3. The defect's 24 MiB still fail it, but one session's 6 MiB pass | A limit of 6 MiB |
+| `GroupPropertyTest` | 150 seeds instead of 300. The other 150 ran with compaction | 300 |
+| `archive_gap_test`, `archive_replay_test` | They went with the writer of segments, but the reader still infers commits in released archives. `ConversionTest` has one intact archive | Fixtures that 2217f52b has written |
+| `ReplayDoesNotTakeDeletedSegmentsForExpiredOnes`, for segments | `MissingChunkBeforeTheJournalIsReported` covers only chunks | The same |
+| `EjectionTest.TerminalsLeaveAGatewayThatCannotHandOff` | Its CPU share rose from 0.1 to 0.112 after a failure. That restores the slowdown of 29, which the harness derives from the steady CPU use, so the change is sound. But 3 of 40 seeds miss the limit, and the test runs one | A slowdown that does not depend on the product, and the median of several seeds |
+
+## Promises of 2217f52b that were withdrawn
+
+The changelog has a step for each.
+
+| Promise | Deleted tests |
+|---|---|
+| A drained node still votes where no other node can, so a cluster of three survives a further failure | `DrainedNodeVotesAgainAfterItsRestart`, `DrainedNodeReplacesAFailedMember...`, `StopsOfDrainedNodesDoNotLowerTheQuorumSize`. In return, six expected failures of removals pass |
+| Released consumers read upgraded nodes | Two assertions of the upgrade tests, and `ConsumerOfEventsWaits...OlderNode` |
+| The return of a log after a final skip sets `has_skipped_records` | `NextRunReportsAReturn...`, and three assertions of `SkipBecomesFinal...`. **It is a known issue now** |
+| The replay of a new disk is uncertain until it knows its earlier logs | `ReplayOfANewDiskIsUncertain...`. **It is a known issue now** |
+
+## Changed with the product, and accepted
+
+| Test | Why it is accepted |
+|---|---|
+| The five `...UnsafeToRemove...` and `...MakeTheRemovalOfAnotherSafe` tests of `DrainedQuorumTest`, `two_drained_nodes_test`, `removal_cases.py`, `test_drain_of_half_of_every_group_is_refused` | They required a warning that a drained node is needed. The successors remove it and require a commit, which is stricter. A node that is still needed must stay `draining` and exit with status 1 |
+| `CopyStatusTest.DrainWaits...`, `FailureDomainTest.DrainedMachineStays...` | Stricter: no drain ends while it would leave one copy or one domain |
+| `CopyStatusTest.ClosedGenerationCounts...` | The same promise, reported by the restarted node |
+| `OldDiskCannotSealALogAgain...` | The variants without restored tombstones have no equivalent. `FormerMemberGetsTheRecordAgain...` and the rollbacks of the store in `RandomFaultTest` cover the records |
+| `PausedOwnerRegainsItsLogFromOtherMembers` | The order is still due within 1 s. Only the return of the members waits for the controller's link |
+| `ExpiryDuringMoveTest`, `OldDiskTest`, `PausedMemberMisses...` | Only their preconditions changed. The last no longer asserts that the member has missed released entries; `StateTransferTest` forces that |
+| `BlockedRetentionTest`, `EarlierStartsTest`, `NewConsumerDeliversExactly...`, `ring_worker_test` | Stricter |
+| `RandomFaultTest`, `FaultInjector`, the `lifecycle` suite | Further faults, which justify no failure. The seeds draw differently |
+| The drains and changes of `replica_count` with one copy | A refusal became a success, after which the order must be in the feed |
+| `OneOrderCostsOneSyncWithOneCopy` | It allows 2 further syncs in 20, and `OneCopyTest` requires exactly one |
+| `test_unmarked_directory_of_another_cluster_is_refused` | It passes, but its directory now has the new format. It shows nothing about a released one, so the known issue stays |
+| `RestoredBackupHasItsRecords...` | It deletes the store, as the manual says |
+| `disk_fault_test`, `delivery_log_test`, `recovery_property_test`, the audit's disk faults | The same faults at the journal's offsets, with further assertions. `SuccessorsChunksOutlive...` expects the true offset instead of unknown. `RetentionBySize...` has four times the limit and far more data, and bounds bytes instead of files |
+| `DirectoryNeverExceedsRetentionSize...` | The same upper bound. It no longer requires that the bound is reached |
+| `retention_cases.py`, `FullDiskStartTest` | The same outcomes on chunks. The restore from an archive now compares every byte |
+| `AbsentHolderIsReported...` | After 6 s instead of at once, which is a known issue |
+| `GrowsWhileUnreachableNodesCanCommitAlone`, `RemovedNodeBlocksOnlyIf...`, `NewRecordNeedsNoTimer` | No log commits without a record, a seal replaces the announcement, and no node writes an unreplicated log |
+
+## Deleted with their mechanism
+
+| Tests | The promise is now tested by |
+|---|---|
+| `compaction_test`, `expiry_order_test`, `concurrent_expiry_test`, `expired_generation_test`, `closed_snapshot_test`, `large_snapshot_test` | `tests/unit/chunks`, `tests/unit/journal` and `RetentionTest` |
+| `snapshot_size_test` | `CheckpointTest`, `StateTransferTest` and `TableSizeTest` |
+| `storage/repair_test` | `tests/unit/log_repair` and `SpanKeeperTest`. `BackgroundTest` replaces the pacing at half duty, but not for a disk |
+| `history_exchange_test`, `witness_test`, `completeness_test`, `lost_entries_test`, `undetected_loss_test`, `expired_end_test`, `expired_uncertain_end_test`, `upgraded_disk_test`, the tests of the announced last record | `LogRecordTest`, `LogRecordsTest`, `CursorAheadOfAllNodesIsNamed...` and `test_feed_is_incomplete_without_nodes_that_had_a_lower_replica_count` |
+| `OpensFormatVersion1` and `2`, `NewerFormatVersionIsRefused`, `SpareKeepsUpWithSlowSyncs` | `ConversionTest`, `LaterFormatIsRefused`, `NewFilesKeepUpWithSlowSyncs` |
