@@ -40,7 +40,8 @@ The delay's baseline was first the lowest mean of an interval. A gateway that wa
 
 ## What stands in the way of 2 s
 
-Detection takes 1.2 to 1.4 s, because the backlog of a pause must not cause an ejection. A client then still has the timeout of the last QUEUE_DELAY, about 2.5 s, until the owner's next packet reaches it.
+Detection takes 1.2 to 1.4 s, because the backlog of a pause must not cause an ejection. A client then still has the timeout of the last QUEUE_DELAY until the owner's next packet reaches it.
+That was 2.5 s; a client now extends its timeout to at most 1 s, which took the p99 above from 0.9 to 0.7 s. A gateway that saves no order at all reports its queue delay instead.
 
 ## Not built
 

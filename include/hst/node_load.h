@@ -5,7 +5,7 @@
 
 namespace hst {
 
-// An interval in which orders were saved.
+// An interval in which orders were saved, or waited in a long queue.
 struct NodeLoad {
   // The mean time from an order's arrival until it is saved, less twice the node's shortest recent one. It
   // thus measures queues, and not the distance to the members of the log group.

@@ -8,6 +8,9 @@
 namespace hst::core {
 namespace {
 
+// Behind a longer queue the client asks the members, with a backoff, because they may have ejected its owner.
+constexpr Duration kMaxToleratedQueueDelay = 400ms;
+
 constexpr std::size_t kMaxAttemptCountWithoutOwner = 4;
 
 }  // namespace
@@ -73,7 +76,8 @@ void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start
   if (owner == nullptr || !owner->has_group() || silence_start_time == kNever)
     return suspicion_.handle_answering_owner();
   // No answer is overdue before half of the timeout.
-  const Duration rtt = stream.get_min_rtt() + stream.get_peer_queue_delay();
+  const Duration rtt =
+      stream.get_min_rtt() + std::min(stream.get_peer_queue_delay(), kMaxToleratedQueueDelay);
   const Duration base_timeout = std::max(timeout_, 2 * (rtt + rtt / 4 + kAckDelay));
   // Otherwise no resume could succeed whose activation takes longer than that to commit.
   const Duration timeout =

@@ -18,17 +18,12 @@ class LoadSampler {
     min_latencies_[0] = std::min(min_latencies_[0], latency);
   }
 
-  // Returns the delay of an interval that has just ended, if a report is due.
-  std::optional<Duration> poll_delay(TimePoint now) {
-    if (order_count_ == 0 || now < interval_end_) return std::nullopt;
+  // Returns the delay of an interval that has just ended, if a report is due. `queue_delay` is the
+  // endpoint's. It counts if no order has been saved, as on a node that only reads its socket.
+  std::optional<Duration> poll_delay(TimePoint now, Duration queue_delay) {
+    if (now < interval_end_ || (order_count_ == 0 && queue_delay < kSlowOrderDelay)) return std::nullopt;
     interval_end_ = now + kInterval;
-    const Duration latency =
-        std::exchange(latency_sum_, {}) / static_cast<Duration::rep>(std::exchange(order_count_, 0));
-    if (now >= baseline_window_end_) {
-      baseline_window_end_ = now + kBaselineWindow;
-      min_latencies_ = {latency, min_latencies_[0]};
-    }
-    const Duration delay = std::max(latency - 2 * std::min(min_latencies_[0], min_latencies_[1]), Duration{});
+    const Duration delay = order_count_ == 0 ? queue_delay : take_order_delay(now);
     const bool is_slow = delay >= kSlowOrderDelay;
     if (!std::exchange(was_slow_, is_slow) && !is_slow && now < next_report_time_) return std::nullopt;
     next_report_time_ = now + kReportInterval;
@@ -39,6 +34,16 @@ class LoadSampler {
   static constexpr Duration kInterval = std::chrono::milliseconds{200};
   static constexpr Duration kReportInterval = std::chrono::seconds{1};  // While the node is not slow.
   static constexpr Duration kBaselineWindow = std::chrono::minutes{30};
+
+  Duration take_order_delay(TimePoint now) {
+    const Duration latency =
+        std::exchange(latency_sum_, {}) / static_cast<Duration::rep>(std::exchange(order_count_, 0));
+    if (now >= baseline_window_end_) {
+      baseline_window_end_ = now + kBaselineWindow;
+      min_latencies_ = {latency, min_latencies_[0]};
+    }
+    return std::max(latency - 2 * std::min(min_latencies_[0], min_latencies_[1]), Duration{});
+  }
 
   Duration latency_sum_{};
   std::uint64_t order_count_ = 0;

@@ -38,7 +38,9 @@ class OrderLatencyMeter {
   }
 
   const DurationHistogram& get_histogram() const { return histogram_; }
-  std::optional<Duration> poll_delay(TimePoint now) { return sampler_.poll_delay(now); }
+  std::optional<Duration> poll_delay(const Endpoint& endpoint, TimePoint now) {
+    return sampler_.poll_delay(now, endpoint.get_queue_delay());
+  }
 
  private:
   struct Batch {

@@ -256,7 +256,8 @@ TimePoint Server::get_next_deadline() const {
 
 std::optional<NodeLoad> Server::poll_load() {
   server::ServerMetrics& metrics = implementation_->metrics;
-  const std::optional<Duration> delay = metrics.order_latency.poll_delay(get_time());
+  const std::optional<Duration> delay =
+      metrics.order_latency.poll_delay(implementation_->endpoint, get_time());
   if (!delay) return std::nullopt;
   return NodeLoad{*delay, metrics.order_rate.get_rate(get_time())};
 }

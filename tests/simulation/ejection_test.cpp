@@ -23,8 +23,7 @@ LoadResult run_slow_gateway(double cpu_share, bool ejects_slow_gateways) {
 constexpr const char* kRecoveryTime = "recovery s of the slow gateway's terminals";
 
 TEST(EjectionTest, TerminalsLeaveAGatewayThatCannotHandOff) {
-  // The share is relative to the steady CPU use of 31%, so each operation takes 29 times as long.
-  constexpr double kCpuShare = 0.112;
+  constexpr double kCpuShare = 0.1;
   EXPECT_GE(run_slow_gateway(kCpuShare, /*ejects_slow_gateways=*/false).values.at(kRecoveryTime), 8);
   const LoadResult result = run_slow_gateway(kCpuShare, /*ejects_slow_gateways=*/true);
   EXPECT_LE(result.values.at(kRecoveryTime), 5);
@@ -44,15 +43,16 @@ TEST(LoadSamplerTest, DelayOmitsTheDistanceToTheMembersAndIsReportedOftenOnlyWhi
   TimePoint now;
   const auto poll_after_orders = [&](Duration latency) {
     sampler.add_orders(latency, 3);
-    return sampler.poll_delay(now += 200ms);
+    return sampler.poll_delay(now += 200ms, /*queue_delay=*/5s);
   };
-  EXPECT_EQ(sampler.poll_delay(now), std::nullopt);
+  EXPECT_EQ(sampler.poll_delay(now, /*queue_delay=*/100ms), std::nullopt);
   EXPECT_EQ(poll_after_orders(300ms), 0ms);
   EXPECT_EQ(poll_after_orders(700ms), std::nullopt);
   EXPECT_EQ(poll_after_orders(800ms), 200ms);
   EXPECT_EQ(poll_after_orders(900ms), 300ms);
   EXPECT_EQ(poll_after_orders(300ms), 0ms);
   EXPECT_EQ(poll_after_orders(300ms), std::nullopt);
+  EXPECT_EQ(sampler.poll_delay(now += 200ms, /*queue_delay=*/5s), 5s);
 }
 
 }  // namespace
