@@ -13,6 +13,7 @@ return {
     direction = { [0] = "from the client", "to the client" },
     result = { [0] = "unknown", "pending", "nothing", "delivered" },
     query_kind = { [0] = "probe", "fence if silent", "fence" },
+    takeover_result = { [0] = "pending", "unknown", "superseded", "continued", "ended", "taken over" },
     end_kind = { [0] = "finish", "close", "abort" },
     store_message = { [0] = "OverloadReport",
                       "Heartbeat", "Fragment", "RepairMessage", "SuccessorQuery", "SuccessorReply", "Append",
@@ -85,5 +86,9 @@ return {
     [0x85] = "GROUP_REPLY" .. QUESTION .. " queried_version member_index result:result end_offset" .. GROUP
       .. " mac:mac",
     [0x86] = "BUSY client_route token:token retry_delay_us mac:mac",
+    [0x87] = "TAKEOVER_QUERY" .. QUESTION .. " ticket_epoch mac:mac",
+    [0x88] = "TAKEOVER_REPLY" .. QUESTION .. " takeover_result:takeover_result owner_active:boolean"
+      .. " successor_epoch successor_incarnation:id successor_position masked_status_key:secret" .. GROUP
+      .. " mac:mac",
   },
 }
