@@ -59,7 +59,7 @@ Expected failures that became plain tests with the same fault: an isolated major
 # The journal, chunks, spans and records of logs
 
 A model that wrote none of these changes read the changed tests in `git diff -M a8daa6be fb916e5c -- tests sim/venue scenarios`, and compared the names of all tests.
-**It built and ran nothing.** It compared most deleted files with their successors by test name only, and did not read the harnesses of the feed and the storage, or the fuzzers. No existing scenario file changed.
+**It built and ran nothing.** It compared most deleted files with their successors by test name, and those of repair by their assertions too. No existing scenario file changed.
 
 ## Weaker
 
@@ -73,7 +73,7 @@ A model that wrote none of these changes read the changed tests in `git diff -M 
 | `GroupPropertyTest` | 150 seeds instead of 300. The other 150 ran with compaction | 300 |
 | `archive_gap_test`, `archive_replay_test` | They went with the writer of segments, but the reader still infers commits in released archives. `ConversionTest` has one intact archive | Fixtures that 2217f52b has written |
 | `ReplayDoesNotTakeDeletedSegmentsForExpiredOnes`, for segments | `MissingChunkBeforeTheJournalIsReported` covers only chunks | The same |
-| `EjectionTest.TerminalsLeaveAGatewayThatCannotHandOff` | Its CPU share rose from 0.1 to 0.112 after a failure. That restores the slowdown of 29, which the harness derives from the steady CPU use, so the change is sound. But 3 of 40 seeds miss the limit, and the test runs one | A slowdown that does not depend on the product, and the median of several seeds |
+| `EjectionTest.TerminalsLeaveAGatewayThatCannotHandOff` | Its CPU share rose from 0.1 to 0.112 after a failure, which restored the slowdown of 29 that the harness derives from the steady CPU use. Even so, 3 of 40 seeds missed the limit, and the test runs one | **Done:** 5302b5d3 changes the product, and restores 0.1 |
 
 ## Promises of 2217f52b that were withdrawn
 
@@ -81,7 +81,7 @@ The changelog has a step for each.
 
 | Promise | Deleted tests |
 |---|---|
-| A drained node still votes where no other node can, so a cluster of three survives a further failure | `DrainedNodeVotesAgainAfterItsRestart`, `DrainedNodeReplacesAFailedMember...`, `StopsOfDrainedNodesDoNotLowerTheQuorumSize`. In return, six expected failures of removals pass |
+| A drained node still votes where no other node can, so a cluster of three survives a further failure | `DrainedNodeVotesAgainAfterItsRestart`, `DrainedNodeReplacesAFailedMember...`, `StopsOfDrainedNodesDoNotLowerTheQuorumSize`. In return, five expected failures of removals pass |
 | Released consumers read upgraded nodes | Two assertions of the upgrade tests, and `ConsumerOfEventsWaits...OlderNode` |
 | The return of a log after a final skip sets `has_skipped_records` | `NextRunReportsAReturn...`, and three assertions of `SkipBecomesFinal...`. **It is a known issue now** |
 | The replay of a new disk is uncertain until it knows its earlier logs | `ReplayOfANewDiskIsUncertain...`. **It is a known issue now** |
