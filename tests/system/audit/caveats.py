@@ -273,9 +273,6 @@ async def log_on_without_quorum(group: LaggingGroup) -> None:
         group.cluster.report_incident(f"the logon failed with status {client.returncode}: {stderr!r}")
 
 
-ONE_UNREACHABLE_NODE_PATTERN = (
-    r'the feed is incomplete" detail="records may exist only on the unreachable nodes [\w-]+"'
-)
 CASES = {
     **{
         f"{'power_loss' if is_power_loss else 'restart'}_{role}_{variant}": Case(
@@ -338,12 +335,7 @@ CASES = {
         partial(replace_group_during_suspension, delay_s=0, returns_empty=True), node_count=6
     ),
     **{
-        f"silent_owner_{name}": Case(
-            apply_faults,
-            node_count=6,
-            # The owner could have started another log with one of the erased disks.
-            blocker_pattern=ONE_UNREACHABLE_NODE_PATTERN if name == "drained_voters" else None,
-        )
+        f"silent_owner_{name}": Case(apply_faults, node_count=6)
         for name, apply_faults in silent_owner_cases.FAULTS.items()
     },
     "returned_owner_one_empty_disk": Case(
@@ -392,7 +384,7 @@ CASES = {
     **{
         f"unheard_member_{name}": Case(
             apply_faults,
-            blocker_pattern="only on the unreachable nodes" if name.startswith("is_down") else None,
+            blocker_pattern="has not verified its records" if name.startswith("is_down") else None,
             starts_with_laggard=False,
         )
         for name, apply_faults in unheard_member_cases.FAULTS.items()

@@ -88,6 +88,7 @@ class Cluster:
         for node in self.nodes if settings.has_block_devices else []:
             self.block_devices[node] = BlockDevice(self.get_log_directory(node).parent)
         await self.run_init()
+        self.initial_store = self.store_file.read_bytes()
         await self.start_controller()
 
     async def stop_servers(self) -> None:
@@ -113,6 +114,10 @@ class Cluster:
 
     async def start_controller(self) -> None:
         await self.start_server(CONTROLLER, "controller", "--name", CONTROLLER)
+
+    async def reset_store(self) -> None:
+        """With all disks erased, the cluster is then new. Otherwise the feed reports its logs as lost."""
+        await self.replace_store(self.initial_store)
 
     async def replace_store(self, content: bytes | None) -> None:
         """Restarts the controller with that file, or with none."""

@@ -40,6 +40,7 @@ async def start_one_machine_first(group: LaggingGroup) -> None:
 
     await asyncio.gather(*map(stop_process, group.clients.values()))
     await kill_machines(group, "abc", "empty")
+    await group.cluster.reset_store()
     group.written_size = 0
     trading = asyncio.create_task(start_trading())
     await asyncio.wait([trading], timeout=4 * ELECTION_DELAY_S)

@@ -10,8 +10,7 @@ from .program import Result, stop_process
 
 
 def parse_unreachable_nodes(feed: Result) -> set[str]:
-    match = re.search(r"only on the unreachable nodes ([\w, -]+)", feed.stderr)
-    return set(match[1].split(", ")) if match else set()
+    return set(re.findall(r'a node is unreachable" node=([\w-]+)', feed.stderr))
 
 
 async def crash_group_of_two(group: LaggingGroup, role: str, variant: str) -> None:
@@ -19,6 +18,7 @@ async def crash_group_of_two(group: LaggingGroup, role: str, variant: str) -> No
     group.holder, group.laggard = sorted((group.holder, group.laggard))  # The admission node must run.
     await asyncio.gather(*map(stop_process, group.clients.values()))
     await group.kill_nodes(dict.fromkeys(group.cluster.nodes, "empty"))
+    await group.cluster.reset_store()
     await group.start_nodes(group.owner, group.holder)
     group.written_size = 0
     await group.start_clients()
