@@ -66,7 +66,7 @@ void InjectedFaults::add_event(const scenario::Event& event) {
   };
   const auto add_pause = [&](const scenario::Pause& pause) { add_outages(pause.nodes, {}, pause.duration); };
   const auto add_cpu_limit = [&](const scenario::LimitCpu& limit) {
-    add_outages(limit.nodes, {}, limit.duration);
+    add_outages(limit.nodes, {}, limit.duration, Kind::kServerCut);
   };
   const auto add_terminal_pause = [&](const scenario::PauseTerminals& pause) {
     outages_.push_back({{}, pause.class_index, {event.at, event.at + pause.duration}});

@@ -152,28 +152,28 @@ def verify_simultaneous_drains(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=4, replica_count=5)
     files = [copy_operator_files(cluster, name) for name in ("first", "second")]
     # Neither command sets its marks until these nodes answer, and both read the others' marks before that.
-    names = ["gateway-1", "gateway-2", "gateway-3"]
+    names = [f"gateway-{index}" for index in range(4)]
     for name in names:
         cluster.nodes[name].send_signal(signal.SIGSTOP)
     drains = [
         cluster.start_process("hst", "ctl", "--cluster", file, "--reply-timeout", "30s", "drain", *nodes)
-        for file, nodes in zip(files, (names[:1], names[1:]))
+        for file, nodes in zip(files, (names[:2], names[2:]))
     ]
     time.sleep(2)
     for name in names:
         cluster.nodes[name].send_signal(signal.SIGCONT)
     statuses = [drain.wait_for_exit() for drain in drains]
     errors = "".join(drain.errors for drain in drains)
-    assert 1 in statuses and "only 2 of the 5 members" in errors, (statuses, errors)
+    assert 1 in statuses and "would remain, which cannot commit" in errors, (statuses, errors)
 
 
 @register_case
-def test_simultaneous_drains_do_not_both_remove_a_majority(cluster: Cluster) -> None:
+def test_simultaneous_drains_do_not_leave_a_single_node(cluster: Cluster) -> None:
     verify_simultaneous_drains(cluster)
 
 
 @register_case
-def test_simultaneous_drains_with_etcd_do_not_both_remove_a_majority(cluster: Cluster) -> None:
+def test_simultaneous_drains_with_etcd_do_not_leave_a_single_node(cluster: Cluster) -> None:
     cluster.extra_tables = f'[etcd]\nendpoints = ["{ETCD_URL}"]\n'
     cluster.start_etcd()
     verify_simultaneous_drains(cluster)

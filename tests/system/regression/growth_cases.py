@@ -24,5 +24,5 @@ def test_drain_counts_the_marks_of_another_operator(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=4, replica_count=5)
     second_ctl = ["hst", "ctl", "--cluster", copy_operator_files(cluster, "second"), "--reply-timeout", "20s"]
     cluster.check_hst("ctl", "--reply-timeout", "20s", "drain", "gateway-[2-3]")
-    result = cluster.run_command(*second_ctl, "drain", "gateway-1")
-    assert result.wait_for_exit() == 1 and "only 2 of the 5 members" in result.errors, result.errors
+    result = cluster.run_command(*second_ctl, "drain", "gateway-[0-1]")
+    assert result.wait_for_exit() == 1 and "would remain, which cannot commit" in result.errors, result.errors

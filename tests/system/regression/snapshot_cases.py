@@ -40,4 +40,4 @@ def test_snapshot_omits_output_that_idle_sessions_have_saved(cluster: Cluster) -
     # The new member stores the table and the recent entries. Its first files and its spare take 2.3 MiB.
     require_value(wait_until(lambda: joiner in cluster.list_members("gateway-0")), "no new member")
     commit_order()
-    assert measure_journal(joiner) < (TERMINAL_COUNT * REPLY_COUNT << 20) // 2, measure_journal(joiner)
+    assert measure_journal(joiner) < REPLY_COUNT << 20, measure_journal(joiner)

@@ -26,12 +26,13 @@ struct LargeTableFixture : GroupFixture {
     for (int count = 0; count < 20; ++count) ASSERT_TRUE(commit_order(50ms, kCacheSize / 8));
   }
 
-  // Each commit is in one segment, which grows if the commit exceeds segment_size.
+  // Each commit is in one journal file, which grows if the commit exceeds segment_size.
   std::size_t find_largest_file_size(std::size_t node_index) {
     std::size_t size = 0;
     for (const auto& [name, file] : cluster.get_disk(node_index).take_snapshot()) {
-      if (name.ends_with(".segment")) size = std::max(size, file.bytes.size());
+      if (name.starts_with("journal-")) size = std::max(size, file.bytes.size());
     }
+    EXPECT_GT(size, 0U);
     return size;
   }
 
