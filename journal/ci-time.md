@@ -105,3 +105,7 @@ The build, the lint, the fuzzers and the sanitizers' builds only compute, so the
 
 We also ran `faults_test` as four shards of eight cores each. They passed beside each other. But when a shard ended, CTest started other tests beside the rest, and in a whole run their writes raised a plain sync to 173 ms.
 `ChainedUploadWithPausedReader` then had a p99 of 575 ms against its limit of 500. The scenarios therefore run alone again.
+
+## Sanitizer sweeps on five cores
+
+A whole run took 41 minutes, of which the sanitizers' tests had 23. A sweep gave each process 100 seeds, so 500 seeds used five cores. A batch now has at most an eighth of a job's share, and the sweeps run beside the tests.
