@@ -40,6 +40,7 @@ Each file records one decision: the problem, the options with their measurements
 | [drain-overload](drain-overload.md) | Overload during a lossy drain |
 | [drain-pacing](drain-pacing.md) | The pace of a drain |
 | [drain-tail](drain-tail.md) | The slowest handoffs of a lossy drain |
+| [edge-clients](edge-clients.md) | The edge's clients and their conformance test |
 | [edge-independent-test](edge-independent-test.md) | An independent test of the edge and its clients |
 | [edge](edge.md) | The edge |
 | [endpoint-durability](endpoint-durability.md) | Who makes a record durable |

@@ -65,14 +65,14 @@ A model that wrote none of these changes read the changed tests in `git diff -M 
 
 | Test | What was lost | Remedy |
 |---|---|---|
-| `CheckpointTest.ChangeOfMembersWritesTheTableInSmallCommits...` | Its limit of 256 KiB applies to `*.segment` files, of which there are none, so that assertion always passes | Measure `journal-*`, and require a size above 0 |
-| `limit_cpu` in a scenario | That it explains a failover is right, because an ejection causes failovers by design. But it counts as a pause, so from two thirds of `liveness_timeout` on it also explains a timeout of a class without a `failover_timeout` | Count it as a cut between servers |
-| `scenarios/recovery.toml` | It limits all gateways for 18 of its 20 s and has no `[expect]`, so any number of failovers by overload now passes | Expect `connections.failed = 0` |
-| The simulator's ejections | They are a new fault, and every check of bytes and final offsets still applies. But one ejection excuses every later failover on any node, and with accounts every close, in a run that had no such excuse before | Excuse only the sessions of the ejected node |
-| `test_snapshot_omits_output_that_idle_sessions_have_saved` | The limit rose from 3 MiB for a file to 12 MiB for a journal that takes 2.3. The defect's 24 MiB still fail it, but one session's 6 MiB pass | A limit of 6 MiB |
-| `GroupPropertyTest` | 150 seeds instead of 300. The other 150 ran with compaction | 300 |
-| `archive_gap_test`, `archive_replay_test` | They went with the writer of segments, but the reader still infers commits in released archives. `ConversionTest` has one intact archive | Fixtures that 2217f52b has written |
-| `ReplayDoesNotTakeDeletedSegmentsForExpiredOnes`, for segments | `MissingChunkBeforeTheJournalIsReported` covers only chunks | The same |
+| `CheckpointTest.ChangeOfMembersWritesTheTableInSmallCommits...` | Its limit of 256 KiB applies to `*.segment` files, of which there are none, so that assertion always passes | **Done** in 6365b687: it measures `journal-*`, and requires a size above 0 |
+| `limit_cpu` in a scenario | That it explains a failover is right, because an ejection causes failovers by design. But it counts as a pause, so from two thirds of `liveness_timeout` on it also explains a timeout of a class without a `failover_timeout` | **Done** in 6365b687: it counts as a cut between servers |
+| `scenarios/recovery.toml` | It limits all gateways for 18 of its 20 s and has no `[expect]`, so any number of failovers by overload now passes | **Done** in 6365b687: it expects `connections.failed = 0` |
+| The simulator's ejections | They are a new fault, and every check of bytes and final offsets still applies. But one ejection excuses every later failover on any node, and with accounts every close, in a run that had no such excuse before | Open: excuse only the sessions of the ejected node |
+| `test_snapshot_omits_output_that_idle_sessions_have_saved` | The limit rose from 3 MiB for a file to 12 MiB for a journal that takes 2.3. The defect's 24 MiB still fail it, but one session's 6 MiB pass | **Done** in 6365b687: 6 MiB |
+| `GroupPropertyTest` | 150 seeds instead of 300. The other 150 ran with compaction | Open: 300 seeds |
+| `archive_gap_test`, `archive_replay_test` | They went with the writer of segments, but the reader still infers commits in released archives. `ConversionTest` has one intact archive | Open: fixtures that 2217f52b has written |
+| `ReplayDoesNotTakeDeletedSegmentsForExpiredOnes`, for segments | `MissingChunkBeforeTheJournalIsReported` covers only chunks | Open: the same |
 | `EjectionTest.TerminalsLeaveAGatewayThatCannotHandOff` | Its CPU share rose from 0.1 to 0.112 after a failure, which restored the slowdown of 29 that the harness derives from the steady CPU use. Even so, 3 of 40 seeds missed the limit, and the test runs one | **Done:** 5302b5d3 changes the product, and restores 0.1 |
 
 ## Promises of 2217f52b that were withdrawn
@@ -91,6 +91,8 @@ The changelog has a step for each.
 | Test | Why it is accepted |
 |---|---|
 | The five `...UnsafeToRemove...` and `...MakeTheRemovalOfAnotherSafe` tests of `DrainedQuorumTest`, `two_drained_nodes_test`, `removal_cases.py`, `test_drain_of_half_of_every_group_is_refused` | They required a warning that a drained node is needed. The successors remove it and require a commit, which is stricter. A node that is still needed must stay `draining` and exit with status 1 |
+| `test_simultaneous_drains_*`, `test_drain_counts_the_marks_of_another_operator` (6365b687) | The same race and stale files, at the new limit: two nodes of five can now commit, so the refused drain is the one that would leave one |
+| The audit's `unheard_member_*` and `machines_staggered_start` (316ffd52) | Their setup erases every disk to get a new cluster, and now resets the store too. Without that, the feed rightly reports lost logs. The faults after it are the same, and `silent_owner_drained_voters` lost its exception |
 | `CopyStatusTest.DrainWaits...`, `FailureDomainTest.DrainedMachineStays...` | Stricter: no drain ends while it would leave one copy or one domain |
 | `CopyStatusTest.ClosedGenerationCounts...` | The same promise, reported by the restarted node |
 | `OldDiskCannotSealALogAgain...` | The variants without restored tombstones have no equivalent. `FormerMemberGetsTheRecordAgain...` and the rollbacks of the store in `RandomFaultTest` cover the records |
