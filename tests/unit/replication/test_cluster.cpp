@@ -105,8 +105,8 @@ std::shared_ptr<sim::MemoryDisk> TestCluster::create_disk(std::size_t node_index
   return disk;
 }
 
-void TestCluster::start_process(std::size_t node_index, std::shared_ptr<sim::MemoryDisk> disk) {
-  Process& process = processes_.emplace_back(*this, node_index, std::move(disk));
+void TestCluster::start_process(std::size_t node_index, const std::shared_ptr<sim::MemoryDisk>& disk) {
+  Process& process = processes_.emplace_back(*this, node_index, disk);
   nodes_[node_index].process = &process;
   ReplicatedLogConfig config{
       .node_name = get_node_name(node_index),

@@ -142,7 +142,7 @@ class TestCluster {
     LinkEnd& get_end(const Process& process) { return ends[ends[0].process == &process ? 0 : 1]; }
   };
 
-  void start_process(std::size_t node_index, std::shared_ptr<sim::MemoryDisk> disk);
+  void start_process(std::size_t node_index, const std::shared_ptr<sim::MemoryDisk>& disk);
   std::shared_ptr<sim::MemoryDisk> create_disk(std::size_t node_index);
   void publish_directory();
   const Node& get_remote_node(PeerLinkId link, std::size_t local_index) const;
