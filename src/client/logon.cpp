@@ -55,7 +55,10 @@ ParsedLogon<Message> parse_logon(ByteView input, const LogonFormat& format, auto
     return {MalformedMessage{"the message size is less than the header size"}};
   if (header.size > format.max_size) return {MalformedMessage{format.size_error}};
   if (input.size() < header.size) return {IncompleteMessage{}};
-  return {create_message(header, to_text(input.first(header.size).subspan(kLogonHeaderSize))), header.size};
+  ParsedLogon<Message> parsed{
+      create_message(header, to_text(input.first(header.size).subspan(kLogonHeaderSize)))};
+  if (std::holds_alternative<Message>(parsed.message)) parsed.size = header.size;
+  return parsed;
 }
 
 void append_logon(Bytes& output, LogonHeader header, std::string_view body) {
