@@ -6,8 +6,9 @@
 set -euo pipefail
 cd "$(dirname "$0")/.."
 
-asan_tests=(c_api client crypto feed io replication server simulation storage transport)
-tsan_tests=(crypto io storage)
+asan_tests=(c_api chunks client controller crypto feed io journal log_repair replication server simulation storage
+  transport)
+tsan_tests=(crypto io journal storage)
 if [[ $* == --all ]]; then
   asan_tests+=(cli cluster connect ctl directory history node proxy report runner scenario support terminals venue)
   tsan_tests+=(connect directory node runner support)
@@ -44,10 +45,10 @@ export {A,UB,T}SAN_OPTIONS="log_path=$report_directory/report"
 UBSAN_OPTIONS+=:print_stacktrace=1
 
 # The sweeps have a low priority, so they use the cores that the tests leave idle.
+run_sweep() { nice -n 19 build/asan/hst_sim --suite "$1" --seeds "1-$2" --jobs "$(nproc)"; }
 run_sweeps() {
-  for suite in transport calls replication machines server accounts; do
-    nice -n 19 build/asan/hst_sim --suite "$suite" --seeds 1-500 --jobs "$(nproc)"
-  done
+  for suite in transport calls replication machines server accounts; do run_sweep "$suite" 500; done
+  for suite in controller edges spans; do run_sweep "$suite" 100; done
 }
 
 PATH=$PWD/build/asan:$PATH python3 -B -m tests.system.regression \
