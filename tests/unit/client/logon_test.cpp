@@ -49,6 +49,15 @@ TEST(LogonTest, HeaderAloneShowsAMalformedRequest) {
   }
 }
 
+TEST(LogonTest, EdgeRequestOfAnUnknownKindIsMalformedAndConsumesNothing) {
+  Bytes bytes;
+  append_logon_request(bytes, {.edge = EdgeLogon{}});
+  bytes.back() = 0xff;  // The high byte of the kind.
+  const auto parsed = parse_logon_request(bytes);
+  EXPECT_TRUE(std::holds_alternative<MalformedMessage>(parsed.message));
+  EXPECT_EQ(parsed.size, 0U);
+}
+
 TEST(LogonTest, LongRejectionIsTruncatedToAValidReply) {
   Bytes bytes;
   append_logon_reply(bytes, {std::string(2 * kMaxLogonReplySize, 'x')});
