@@ -71,6 +71,7 @@ Each file records one decision: the problem, the options with their measurements
 | [idle-memory](idle-memory.md) | Memory of an idle connection |
 | [independent-audit](independent-audit.md) | Independent audit |
 | [independent-check-of-the-redesign](independent-check-of-the-redesign.md) | An independent check of the redesign |
+| [independent-check-of-the-storage](independent-check-of-the-storage.md) | An independent check of the new storage |
 | [index-memory](index-memory.md) | Memory and disk bounds of the delivery log |
 | [journal-and-chunks](journal-and-chunks.md) | Proposal: the journal and chunks |
 | [journal-format](journal-format.md) | The journal, and the switch from segments |
