@@ -67,6 +67,7 @@ void Consensus::handle_append(Peer& sender, const Append& append) {
   replica_.accept_suffix(std::move(suffix));
   replica_.advance_commit_index(append.commit_index);
   if (is_from_leader) {
+    replica_.set_replicated_index(append.commit_index - std::min(append.commit_index, append.unsynced_count));
     group_.renew_copy(append.integrity);
     find_follower()->handle_stream_id(append.stream_id);
   }

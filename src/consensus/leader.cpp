@@ -78,6 +78,9 @@ void Leader::run_update(const SyncedState& synced) {
   streams_[local_slot].incarnation = context_.incarnation;
   streams_[local_slot].synced_index = synced.accepted_term == term_ ? synced.end_index : 0;
   advance_commit_index();
+  replica_.set_replicated_index(
+      std::ranges::min(std::span{streams_}.first(group_.get_member_count()), {}, &Stream::synced_index)
+          .synced_index);
 
   for (std::size_t slot = 0; slot < group_.get_member_count(); ++slot) {
     Stream& stream = streams_[slot];
@@ -100,7 +103,9 @@ void Leader::finish_transfer(std::size_t slot) {
   send_append(slot, replica_.make_transfer_end(streams_[slot].id));
 }
 
-void Leader::send_append(std::size_t slot, const Append& append) {
+void Leader::send_append(std::size_t slot, Append append) {
+  append.unsynced_count =
+      append.commit_index - std::min(append.commit_index, replica_.get_replicated_index());
   context_.peers.send_message(group_.get_member(slot), append);
   Stream& stream = streams_[slot];
   stream.sent = replica_.get_progress();

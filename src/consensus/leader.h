@@ -54,7 +54,7 @@ class Leader {
   };
 
   void append_entry(std::uint8_t kind, std::uint64_t position, SharedBytes data);
-  void send_append(std::size_t slot, const Append& append);
+  void send_append(std::size_t slot, Append append);
   void advance_commit_index();
   bool is_append_due(std::size_t slot);
 

@@ -156,7 +156,9 @@ struct Append {
   LogSuffix suffix;
   std::uint64_t commit_index = 0;
   CopyIntegrity integrity = CopyIntegrity::kIntact;
-  HST_WIRE_FIELDS(header, stream_id, generation, suffix, commit_index, integrity)
+  // The last entries before `commit_index` that some member has not synced. It only frees memory.
+  std::uint64_t unsynced_count = 0;
+  HST_WIRE_FIELDS(header, stream_id, generation, suffix, commit_index, integrity, unsynced_count)
 };
 
 // A part of a TablePass. An Append with the generation follows the last one.

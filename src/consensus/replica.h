@@ -81,6 +81,9 @@ class Replica {
   Append make_append(const Progress& receiver, std::uint64_t stream_id) const;
   // With the generation and all entries, for the end of a state transfer.
   Append make_transfer_end(std::uint64_t stream_id) const;
+  // Every member has synced the entries before it, as far as the leader has said. No safety depends on it.
+  std::uint64_t get_replicated_index() const { return replicated_index_; }
+  void set_replicated_index(std::uint64_t index) { replicated_index_ = index; }
 
   void promise_term(Term term);
   // Whether entries are missing or doubtful before `first_index`, for a suffix of the leader of `term`.
@@ -127,6 +130,7 @@ class Replica {
   ReplicaState state_;
   std::uint64_t first_index_;
   std::uint64_t released_size_ = 0;
+  std::uint64_t replicated_index_ = 0;
   std::deque<SizedEntry> entries_;
   std::deque<SizedEntry> retired_entries_;
   std::uint64_t commit_index_;

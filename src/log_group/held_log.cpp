@@ -290,6 +290,10 @@ void HeldLog::write_changes() {
   if (consensus_->find_leader() && get_group().get_member_count() == 1)
     writer_.mark_saved_entries_committed(replica);
   replica.release_entries(table_.get_index() - 1, context_.config.entry_cache_size);
+  // The cache is for members that lag, so it keeps only this much of what all have.
+  constexpr std::uint64_t kMaxReplicatedCacheSize = std::uint64_t{1} << 20;
+  if (const std::uint64_t index = std::min(table_.get_index(), replica.get_replicated_index()); index > 0)
+    replica.release_entries(index - 1, kMaxReplicatedCacheSize);
 }
 
 // The memory of a log that fills slowly then follows the load and not the uptime.

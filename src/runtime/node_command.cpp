@@ -65,6 +65,11 @@ Command make_node_command(const std::string& name, const ApplicationFactory& fac
     // malloc_trim() shrinks only the main arena, so with one arena per thread each worker would keep its
     // peak memory. run_server() leaves this setting to its program, which may have threads of its own.
     mallopt(M_ARENA_MAX, 1);
+    // Otherwise glibc raises the threshold up to 32 MiB, and a growing stream buffer leaves its earlier
+    // copies in the heap. The trim threshold is twice as large, as in glibc's own adjustment.
+    constexpr int kMmapThreshold = 4 << 20;
+    mallopt(M_MMAP_THRESHOLD, kMmapThreshold);
+    mallopt(M_TRIM_THRESHOLD, 2 * kMmapThreshold);
     return run();
   };
   return command;

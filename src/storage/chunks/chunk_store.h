@@ -14,7 +14,7 @@ namespace hst::storage {
 
 // The owner appends a MarkCommand when the open chunk has this size, or a record of this age.
 struct ChunkLimits {
-  std::uint64_t size = std::uint64_t{8} << 20;
+  std::uint64_t size = std::uint64_t{4} << 20;
   Duration age = std::chrono::seconds{60};
 };
 // Retention removes whole chunks, so one must be a small part of what it keeps.
