@@ -12,7 +12,7 @@ constexpr Duration kMinBatchInterval = std::chrono::milliseconds{5};
 // A drain postpones its moves while this many, and this share of all, are in progress. That happens once a
 // move takes this share of the drain's time, whether the source, a target, the network or the clients delay
 // it.
-constexpr std::size_t kMinWindowSize = 16;
+constexpr std::size_t kMinWindowSize = 24;
 constexpr std::size_t kWindowsPerOperation = 32;
 // A handoff causes the same work at any RTT, so one that waits longer than this for each round trip fills
 // proportionally less of the window.
