@@ -90,6 +90,8 @@ double MoveGenerator::draw_rounding_offset() {
 
 void MoveGenerator::run_due_steps(const std::shared_ptr<Schedule>& schedule) {
   const TimePoint now = server_.get_time();
+  // No move ends during this call, so another selection would find no candidate either.
+  bool are_all_moving = false;
   for (int step_count = 0; step_count < kMaxStepsPerIteration; ++step_count) {
     const TimePoint step_time = schedule->get_next_time();
     if (step_time >= schedule->end_time) return schedule->report_if_finished();
@@ -99,9 +101,12 @@ void MoveGenerator::run_due_steps(const std::shared_ptr<Schedule>& schedule) {
         is_move ? 0
                 : std::min(1.0, schedule->credit + schedule->rate * to_seconds(step_time - schedule->time));
     schedule->time = step_time;
-    if (is_move && move_candidate(schedule)) continue;
-    select_candidates(*schedule);
-    if (is_move) move_candidate(schedule);
+    if (are_all_moving) {
+      schedule->selection_time = step_time + kSelectionInterval;
+    } else if (!is_move || !move_candidate(schedule)) {
+      select_candidates(*schedule);
+      are_all_moving = is_move && !move_candidate(schedule);
+    }
   }
   timers_.add_timer(std::max(schedule->get_next_time(), now + kMinBatchInterval),
                     [this, schedule] { run_due_steps(schedule); });
