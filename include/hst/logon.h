@@ -68,7 +68,7 @@ struct ParsedLogon {
   std::size_t size = 0;  // The number of bytes to consume; 0 unless `message` is a Message.
 };
 
-// Each parses the start of `input`, to which the result refers. The header alone decides MalformedMessage.
+// Each parses the start of `input`, to which the result refers. A malformed header is reported at once.
 ParsedLogon<LogonRequest> parse_logon_request(ByteView input);
 ParsedLogon<LogonReply> parse_logon_reply(ByteView input);
 
