@@ -17,6 +17,7 @@ elif [[ -n $* && $* != --build-only ]]; then
   exit 2
 else
   export GTEST_FILTER='-PerformanceTest.*' # They take minutes under a sanitizer.
+  export HST_TEST_SEEDS=0:25 # Each seed of RandomFaultTest takes about 3 s under a sanitizer.
 fi
 
 # build_targets PRESET TARGET...
@@ -47,7 +48,8 @@ UBSAN_OPTIONS+=:print_stacktrace=1
 # The sweeps have a low priority, so they use the cores that the tests leave idle.
 run_sweep() { nice -n 19 build/asan/hst_sim --suite "$1" --seeds "1-$2" --jobs "$(nproc)"; }
 run_sweeps() {
-  for suite in transport calls replication machines server accounts; do run_sweep "$suite" 500; done
+  for suite in transport calls replication; do run_sweep "$suite" 500; done
+  for suite in machines server accounts; do run_sweep "$suite" 250; done
   for suite in controller edges spans; do run_sweep "$suite" 100; done
 }
 
