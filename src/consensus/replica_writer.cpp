@@ -86,6 +86,9 @@ void ReplicaWriter::replace_stored_copy(Replica& replica) {
   const storage::GenerationId id = get_storage_id(replica);
   if (stored_id_ == id) storage_.release_generation(*std::exchange(stored_id_, std::nullopt));
   needs_pass_ = has_closed_chunk_ = false;
+  // The journal never gets the entries that left the replica unsaved, so their chunk cannot wait for a mark.
+  storage::ChunkStore& chunks = storage_.get_chunks();
+  if (chunks.get_required_index(id.log) < replica.get_first_index()) chunks.close_log(id.log);
   replica.mark_saved();
   replica.mark_unsaved_from(replica.get_first_index());
   write_entries_and_state(replica, id);

@@ -169,5 +169,26 @@ TEST(StateTransferTest, LaggingMemberCatchesUpAndReplacesTheOtherInCommits) {
   group.workload.check_disks({2});
 }
 
+TEST(StateTransferTest, EntriesReleasedDuringAPassAreOnDiskAtFullReplication) {
+  LargeTableFixture group;
+  TestCluster& cluster = group.cluster;
+  cluster.set_node_isolated(2, true);
+  group.commit_more_than_the_cache();
+  cluster.fail_links(2);
+  cluster.set_node_isolated(2, false);
+  // The pass of node 2 then takes several seconds, during which it saves no entry.
+  cluster.set_sync_delay(2, 100ms);
+  cluster.run_for(1s);
+  // At this rate, the owner sends each entry before it releases it, so node 2 skips no further entry.
+  for (int count = 0; count < 20; ++count, cluster.run_for(50ms))
+    ASSERT_TRUE(group.commit_order(50ms, kCacheSize / 8));
+  cluster.set_sync_delay(2, 200us);
+  cluster.run_for(5s);
+  ASSERT_TRUE(group.wait_for_full_replication()) << cluster.describe_statuses();
+  for (const auto& [ownership, history] : group.workload.get_histories())
+    group.workload.repeat_query(ownership);
+  group.workload.check_disks({2});
+}
+
 }  // namespace
 }  // namespace hst::replication_test
