@@ -145,6 +145,9 @@ void ChunkKeeper::examine_log(Incarnation log, TimePoint now) {
   const std::uint64_t write_index = get_write_index(log);
   report.unwritten_indexes = report.missing_indexes;
   report.unwritten_indexes.erase({0, write_index});
+  // A member with a gap has reported entries of the open chunk, and can fetch them only from a file.
+  if (log == config_.own_log && !report.unwritten_indexes.empty())
+    store_.request_mark(log, report.unwritten_indexes.rbegin()->end);
   IndexSet fetched_indexes = host_.is_disk_failed() ? IndexSet{} : report.awaited_indexes;
   fetched_indexes.erase({0, report.unrecorded_floor});
   if (const auto entry = written_logs_.find(log); entry != written_logs_.end()) {

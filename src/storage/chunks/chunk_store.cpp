@@ -144,13 +144,21 @@ bool ChunkStore::poll_mark(Incarnation id, std::uint64_t next_index) {
   const auto entry = open_logs_.find(id);
   if (entry == open_logs_.end()) return false;
   OpenLog& log = entry->second;
-  if (!log.first_record_time || log.next_index < log.mark_end_index) return false;
+  if (!log.open_chunk || log.next_index < log.mark_end_index) return false;
+  const ChunkInfo& chunk = log.open_chunk->get_info();
   // A clock that was set back ends the chunk too.
-  if (log.open_chunk->get_info().file_size < limits_.size &&
-      std::chrono::abs(file_system_.get_time() - *log.first_record_time) < limits_.age)
-    return false;
+  const bool has_reached_limit =
+      log.first_record_time &&
+      (chunk.file_size >= limits_.size ||
+       std::chrono::abs(file_system_.get_time() - *log.first_record_time) >= limits_.age);
+  if (!has_reached_limit && chunk.range.begin >= log.requested_end_index) return false;
   log.mark_end_index = next_index + 1;
   return true;
+}
+
+void ChunkStore::request_mark(Incarnation log, std::uint64_t end_index) {
+  if (const auto entry = open_logs_.find(log); entry != open_logs_.end())
+    entry->second.requested_end_index = end_index;
 }
 
 std::future<Bytes> ChunkStore::start_file_read(const ChunkInfo& chunk, std::uint64_t offset,

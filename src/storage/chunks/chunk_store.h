@@ -50,6 +50,8 @@ class ChunkStore {
   std::uint64_t get_required_index(Incarnation log) const;
   // For the log's owner: whether it must append a MarkCommand now, which would get `next_index`.
   bool poll_mark(Incarnation id, std::uint64_t next_index);
+  // Makes a mark due if the open chunk has an entry before `end_index`.
+  void request_mark(Incarnation log, std::uint64_t end_index);
 
   // --- Files ---
 
@@ -101,6 +103,7 @@ class ChunkStore {
     std::shared_ptr<ChunkWriter> open_chunk;
     std::optional<SystemTime> first_record_time;  // When `open_chunk` got it, by this node's clock.
     std::uint64_t mark_end_index = 0;             // Follows the last mark of poll_mark().
+    std::uint64_t requested_end_index = 0;        // Of request_mark().
     std::deque<std::shared_ptr<const ChunkWriter>> unwritten_chunks;
   };
 
