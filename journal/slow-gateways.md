@@ -38,6 +38,8 @@ usually loses most connections by failover and not by handoff. **A full-size run
 
 The delay's baseline was first the lowest mean of an interval. A gateway that was slow from its start then hid its delay in two of three seeds, so it is now the shortest single latency.
 
+An ejection also needs a latest delay of 400 ms. On a busy host, `group_failures_lossy` had lost a gateway for a delay of 229 ms, at 30% loss, and a later fault then met no handoff there. A delay that falls by a quarter restarts the 0.8 s, because the backlog of a pause lasts longer between distant servers. The tables above precede both conditions.
+
 ## What stands in the way of 2 s
 
 Detection takes 1.2 to 1.4 s, because the backlog of a pause must not cause an ejection. A client then still has the timeout of the last QUEUE_DELAY until the owner's next packet reaches it.

@@ -8,6 +8,9 @@ namespace {
 // The backlog of a pause or of a change of members ends sooner.
 constexpr Duration kMinSlowDuration = std::chrono::milliseconds{800};
 constexpr std::size_t kMinSlowReportCount = 3;
+// The backlog of an overloaded gateway exceeds this by then. Packet loss in a group that lacks a member
+// causes a smaller, steady delay, which costs less than the failovers of an ejection.
+constexpr Duration kMinEjectionDelay = std::chrono::milliseconds{400};
 // Without a newer report, a gateway is idle or has stopped. The failover handles the latter.
 constexpr Duration kReportLifetime = std::chrono::seconds{3};
 constexpr Duration kMaxHealthyDelay = kSlowOrderDelay / 3;
@@ -24,7 +27,7 @@ bool is_current(const GatewayHistory& history, TimePoint now) {
 }
 
 bool is_persistently_slow(const GatewayHistory& history) {
-  return history.slow_report_count >= kMinSlowReportCount &&
+  return history.slow_report_count >= kMinSlowReportCount && history.load.order_delay >= kMinEjectionDelay &&
          history.report_time - history.first_slow_time >= kMinSlowDuration;
 }
 
@@ -32,7 +35,10 @@ bool is_persistently_slow(const GatewayHistory& history) {
 
 void GatewayHistory::add_report(const NodeLoad& new_load, TimePoint now) {
   const bool is_slow = new_load.order_delay >= kSlowOrderDelay;
-  if (!is_slow || !is_current(*this, now)) slow_report_count = 0;
+  // The backlog of a pause shrinks, even if that takes several long round trips.
+  const bool is_recovering = new_load.order_delay < max_slow_delay * 3 / 4;
+  if (!is_slow || is_recovering || !is_current(*this, now)) slow_report_count = 0;
+  max_slow_delay = std::max(slow_report_count > 0 ? max_slow_delay : Duration{}, new_load.order_delay);
   if (is_slow && slow_report_count++ == 0) first_slow_time = now;
   load = new_load;
   report_time = now;

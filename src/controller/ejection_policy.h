@@ -12,7 +12,8 @@ struct GatewayHistory {
 
   NodeLoad load;
   TimePoint report_time = TimePoint::min();
-  // Of the latest reports, if all of them are slow.
+  // Of the latest reports, if all of them are slow and none has less than 3/4 of an earlier one's delay.
+  Duration max_slow_delay{};
   TimePoint first_slow_time = kNever;
   std::size_t slow_report_count = 0;
   TimePoint ejection_time = kNever;          // When this controller first saw the present ejection.

@@ -55,6 +55,7 @@ TEST(EjectionPolicyTest, EjectsOnlyAGatewayThatIsSlowerThanComparableOnes) {
   const TestCase test_cases[] = {
       {"equal loads", [](Gateways&) {}, true},
       {"below the threshold", [](Gateways& gateways) { gateways.loads["0"].order_delay = 149ms; }, false},
+      {"a small steady delay", [](Gateways& gateways) { gateways.loads["0"].order_delay = 399ms; }, false},
       {"three times the load", [](Gateways& gateways) { gateways.loads["0"].order_rate = 3000; }, false},
       {"three times the load and the weight",
        [](Gateways& gateways) {
@@ -85,6 +86,14 @@ TEST(EjectionPolicyTest, BacklogsOfShortPausesCauseNoEjection) {
     gateways.loads["0"].order_delay = 5s;
     EXPECT_THAT(gateways.run_for(800ms), IsEmpty());
     gateways.loads["0"].order_delay = 0s;
+    EXPECT_THAT(gateways.run_for(200ms), IsEmpty());
+  }
+}
+
+TEST(EjectionPolicyTest, ShrinkingBacklogCausesNoEjection) {
+  Gateways gateways(4);
+  for (Duration delay = 2s; delay > 0s; delay -= 200ms) {
+    gateways.loads["0"].order_delay = delay;
     EXPECT_THAT(gateways.run_for(200ms), IsEmpty());
   }
 }
