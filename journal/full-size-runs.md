@@ -433,3 +433,7 @@ Cores of a machine up to the 90%               role  total  nodes  proxies  term
 121.9 s: failover gateway-250 and 3 more  terminals   3.95   0.00     0.00       1.04               1.17   0.55  1.19
 134.6 s: failover gateway-265 and 3 more  terminals   3.95   0.00     0.00       1.04               1.16   0.56  1.19
 ```
+
+## Question after the new storage
+
+Does `coldwater.toml` still pass its drain on 250 machines with the journal, the records of logs and spans, pre-shared keys and ejections, and do those remove its misses? One machine has neither 640 loaded logs for the controller nor slow hosts.
