@@ -70,7 +70,7 @@ A model that wrote none of these changes read the changed tests in `git diff -M 
 | `scenarios/recovery.toml` | It limits all gateways for 18 of its 20 s and has no `[expect]`, so any number of failovers by overload now passes | **Done** in 6365b687: it expects `connections.failed = 0` |
 | The simulator's ejections | They are a new fault, and every check of bytes and final offsets still applies. But one ejection excuses every later failover on any node, and with accounts every close, in a run that had no such excuse before | Open: excuse only the sessions of the ejected node |
 | `test_snapshot_omits_output_that_idle_sessions_have_saved` | The limit rose from 3 MiB for a file to 12 MiB for a journal that takes 2.3. The defect's 24 MiB still fail it, but one session's 6 MiB pass | **Done** in 6365b687: 6 MiB |
-| `GroupPropertyTest` | 150 seeds instead of 300. The other 150 ran with compaction | Open: 300 seeds |
+| `GroupPropertyTest` | 150 seeds instead of 300. The other 150 ran with compaction | **Done**: 300 seeds |
 | `archive_gap_test`, `archive_replay_test` | They went with the writer of segments, but the reader still infers commits in released archives. `ConversionTest` has one intact archive | Open: fixtures that 2217f52b has written |
 | `ReplayDoesNotTakeDeletedSegmentsForExpiredOnes`, for segments | `MissingChunkBeforeTheJournalIsReported` covers only chunks | Open: the same |
 | `EjectionTest.TerminalsLeaveAGatewayThatCannotHandOff` | Its CPU share rose from 0.1 to 0.112 after a failure, which restored the slowdown of 29 that the harness derives from the steady CPU use. Even so, 3 of 40 seeds missed the limit, and the test runs one | **Done:** 5302b5d3 changes the product, and restores 0.1 |
@@ -119,3 +119,10 @@ The changelog has a step for each.
 | `storage/repair_test` | `tests/unit/log_repair` and `SpanKeeperTest`. `BackgroundTest` replaces the pacing at half duty, but not for a disk |
 | `history_exchange_test`, `witness_test`, `completeness_test`, `lost_entries_test`, `undetected_loss_test`, `expired_end_test`, `expired_uncertain_end_test`, `upgraded_disk_test`, the tests of the announced last record | `LogRecordTest`, `LogRecordsTest`, `CursorAheadOfAllNodesIsNamed...` and `test_feed_is_incomplete_without_nodes_that_had_a_lower_replica_count` |
 | `OpensFormatVersion1` and `2`, `NewerFormatVersionIsRefused`, `SpareKeepsUpWithSlowSyncs` | `ConversionTest`, `LaterFormatIsRefused`, `NewFilesKeepUpWithSlowSyncs` |
+
+## Last changes, which no second reader has checked
+
+| Test | Change | Reason |
+|---|---|---|
+| `test_slow_gateway_is_ejected_until_an_undrain` and its control | Pauses of 1 s instead of 0.5 s; the control has 8 instead of 12 | An ejection now needs a delay of 400 ms, so the old fault was at the threshold, and took from 5 to 31 s |
+| Under the sanitizers only | 250 seeds instead of 500 for `machines`, `server` and `accounts`, and 25 for each `RandomFaultTest` | The stage's time. The release build runs all seeds |

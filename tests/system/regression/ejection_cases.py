@@ -18,12 +18,12 @@ def list_gateways(cluster: Cluster, account: str) -> list[str]:
 
 
 def trade_beside_pauses(cluster: Cluster, clients: list[Process], max_pause_count: int) -> bool:
-    """Lets gateway-0 run for 50 ms after each pause of 500 ms. Returns whether the controller ejects it."""
+    """Lets gateway-0 run for 50 ms after each pause of 1 s. Returns whether the controller ejects it."""
     for _ in range(max_pause_count):
         cluster.nodes["gateway-0"].send_signal(signal.SIGSTOP)
         for client in clients:
             client.write_input(b"order")
-        time.sleep(0.5)
+        time.sleep(1)
         cluster.nodes["gateway-0"].send_signal(signal.SIGCONT)
         time.sleep(0.05)
         if "ejecting a slow gateway" in cluster.controllers["controller-0"].errors:
@@ -59,5 +59,5 @@ def test_slow_gateway_is_ejected_until_an_undrain(cluster: Cluster) -> None:
 @register_case
 def test_setting_keeps_a_slow_gateway_in_service(cluster: Cluster) -> None:
     cluster.start_cluster(eject_slow_gateways=False)
-    assert not trade_beside_pauses(cluster, start_clients(cluster), max_pause_count=12)
+    assert not trade_beside_pauses(cluster, start_clients(cluster), max_pause_count=8)
     assert get_state(cluster, "gateway-0") == "serving"

@@ -119,7 +119,7 @@ class GroupHistory : public GroupHarness {
 };
 
 TEST(GroupPropertyTest, CrashKeepsPrefixOfSubmissionsWithAllDurableOnes) {
-  for (std::uint64_t seed = 1; seed <= 150 && !HasFailure(); ++seed) {
+  for (std::uint64_t seed = 1; seed <= 300 && !HasFailure(); ++seed) {
     SCOPED_TRACE(seed);
     GroupHistory history(seed);
     for (int crash_count = 0; crash_count < 6 && !HasFailure(); ++crash_count) {
