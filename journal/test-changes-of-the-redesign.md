@@ -126,3 +126,4 @@ The changelog has a step for each.
 |---|---|---|
 | `test_slow_gateway_is_ejected_until_an_undrain` and its control | Pauses of 1 s instead of 0.5 s; the control has 8 instead of 12 | An ejection now needs a delay of 400 ms, so the old fault was at the threshold, and took from 5 to 31 s |
 | Under the sanitizers only | 250 seeds instead of 500 for `machines`, `server` and `accounts`, and 25 for each `RandomFaultTest` | The stage's time. The release build runs all seeds |
+| `LifecycleTest`, both cases that restart a host | They also wait until each killed process has no thread left | A node without a command line still held its lock, so the next one rightly refused to start |

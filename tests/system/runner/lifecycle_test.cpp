@@ -1,5 +1,6 @@
 #include <gmock/gmock.h>
 
+#include <algorithm>
 #include <csignal>
 #include <fstream>
 #include <nlohmann/json.hpp>
@@ -26,6 +27,18 @@ bool wait_for_progress(const RunningProgram& program, std::string_view text) {
   return wait_until([&] { return program.read_errors().find(text) != std::string::npos; });
 }
 
+// A killed process loses its command line first, and its locks and ports only when its last thread has ended.
+bool has_released_files(int pid) {
+  std::error_code error;
+  std::size_t thread_count = 0;
+  for (std::filesystem::directory_iterator thread(fmt::format("/proc/{}/task", pid), error), end;
+       !error && thread != end; thread.increment(error))
+    ++thread_count;
+  std::string status;
+  std::getline(std::ifstream(fmt::format("/proc/{}/stat", pid)), status);
+  return status.empty() || (thread_count == 1 && status.find(") Z ") != std::string::npos);
+}
+
 class LifecycleTest : public RunFixture {
  protected:
   // The processes of this test whose command line has `text`.
@@ -47,6 +60,16 @@ class LifecycleTest : public RunFixture {
   void start_hosts(HostPrograms& hosts, std::time_t start_time) const {
     for (std::size_t index = 0; index < hosts.size(); ++index)
       hosts[index].emplace(make_host_arguments(index, start_time));
+  }
+
+  // Returns whether all processes of the host have ended.
+  bool kill_host(HostPrograms& hosts, std::size_t index) const {
+    const std::string data_directory = fmt::format("data/{}", index);
+    const std::vector<int> pids = find_processes(data_directory);
+    hosts[index].reset();
+    return wait_until([&] {
+      return find_processes(data_directory).empty() && std::ranges::all_of(pids, has_released_files);
+    });
   }
 
   static void expect_successful_exits(HostPrograms& hosts) {
@@ -180,8 +203,7 @@ orders.in_doubt = 0
   ASSERT_TRUE(wait_for_progress(*hosts[0], "gateway-1 restarted")) << hosts[0]->read_errors();
   ASSERT_TRUE(wait_for_progress(*hosts[1], "gateway-0 restarted")) << hosts[1]->read_errors();
 
-  hosts[1].reset();
-  ASSERT_TRUE(wait_until([&] { return find_processes("data/1").empty(); }));
+  ASSERT_TRUE(kill_host(hosts, 1));
   hosts[1].emplace(make_host_arguments(1, start_time));
   expect_successful_exits(hosts);
   const ProgramResult report = run_program({"report", get_path("results"), "--json"});
@@ -212,8 +234,7 @@ orders.in_doubt = 0
   start_hosts(hosts, start_time);
   ASSERT_TRUE(wait_for_progress(*hosts[0], "]: moved")) << hosts[0]->read_errors();
   ASSERT_TRUE(wait_for_progress(*hosts[1], "]: moved")) << hosts[1]->read_errors();
-  hosts[0].reset();
-  ASSERT_TRUE(wait_until([&] { return find_processes("data/0").empty(); }));
+  ASSERT_TRUE(kill_host(hosts, 0));
   hosts[0].emplace(make_host_arguments(0, start_time));
   const std::string cluster_file = get_path("data/1/cluster.toml");
   EXPECT_TRUE(wait_until([&] {
