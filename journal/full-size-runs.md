@@ -1,6 +1,6 @@
 # Making the main job run at full size
 
-[full-size-baseline](full-size-baseline.md) has the failure that this work started from.
+[full-size-baseline](full-size-baseline.md) has the failure that this work started from. [Runs 4 and 5](#runs-4-and-5-after-the-new-storage) are the newest.
 
 ## Questions for many machines
 
@@ -10,7 +10,7 @@ One machine cannot answer these, because it has neither the cores nor a network 
 2. At a tenth of the size: does the venue run with account state?
 3. On 256 machines: does `coldwater.toml` move its 20,000 connections in 10 s with exact final offsets, with and without account state, and where does the time go?
 
-## The three full-size runs
+## The first three full-size runs
 
 `coldwater.toml`, unchanged, seed 1, with its four machine faults, on 160 server machines with 6 cores and 90 terminal machines with 4. These are all the runs; none was repeated or left out, and no machine was replaced for being slow.
 Runs 2 and 3 shared one cluster, whose network was twice as slow as that of run 1. A first request for 256 machines failed, so we asked for 250. There is no alternating run of 2217f52b: it costs 170 core-hours, and its drain never ends.
@@ -437,3 +437,384 @@ Cores of a machine up to the 90%               role  total  nodes  proxies  term
 ## Question after the new storage
 
 Does `coldwater.toml` still pass its drain on 250 machines with the journal, the records of logs and spans, pre-shared keys and ejections, and do those remove its misses? One machine has neither 640 loaded logs for the controller nor slow hosts.
+
+## Runs 4 and 5, after the new storage
+
+**No. No order was lost or duplicated, but the drain takes 12 to 13 s, and an ejection starts repeated elections that delay failovers by up to 26 s.** Each run met 13 of the 17 expectations.
+
+Both ran 62b41d6f on one cluster of the same shape, with the same scenario, seed and faults. These are all the runs. The network's p99 was about half of that in runs 1 to 3, and no old version ran on this cluster,
+so the better figures are not attributable to the code alone. The machine faults took effect up to 3.4 s late. The cluster cost 324 core-hours.
+
+| | Run 2 | Run 3 | Run 4 | Run 5 |
+|---|---|---|---|---|
+| Commit | 4d9b2938 | 4d9b2938 | 62b41d6f | 62b41d6f |
+| Account state | No | Yes | No | Yes |
+| Control: plain UDP round trip under load, p50 / p99, ms | 10.0 / 114 | 9.7 / 106 | 4.9 / 44 | 5.0 / 52 |
+| Drain: connections moved (at least 20,000 in 10 s) | 20,593 in 9.2 s | 20,566 in 7.4 s | 20,633 in **13.0 s** | 20,925 in **12.3 s** |
+| Unknown final offsets; orders in doubt | 0; 0 | 0; 0 | 0; 0 | 0; 0 |
+| Orders found exactly once | 300,579,186 | 300,576,148 | 300,585,847 | 300,598,296 |
+| Connections that failed without a fault | 0 | 0 | **3,543** | **12,927** |
+| p99 handoff duration (limit 2 s) | **2.15** | **2.97** | 0.65 | 1.11 |
+| p99 handoff delay (target 0.25 s) | **1.04** | **2.15** | **1.01** | **16.8** |
+| In the drain: p99 handoff delay, and that of other orders, s | 1.38, 1.81 | 2.67, 3.62 | 18.1, 0.57 | 22.7, 1.01 |
+| p99 failover delay (limit 1 s) | **1.64** | **14.6** | **19.3** | **23.0** |
+| Logons (limit 15 s) | **26.9** | **29.8** | **17.2** | **22.2** |
+| Overlapping chains, of 100 | **99** | **93** | **98** | **91** |
+| Ejections; those during the 5 s of 30% loss or just after | | | 7; 3 | 19; 8 |
+| Established connections (400,000) | | | 400,000 | 400,000 |
+| Orders lost; duplicated; saved and unanswered (0) | | | 0; 0; 0 | 0; 0; 0 |
+| Under-replicated logs (0) | | | 0 | 0 |
+| Orders/s (at least 1,990,000) | | | 2,000,578 | 2,000,574 |
+| Committed handoffs (at least 70,000) | | | 82,118 | 91,183 |
+| p99 duration of handoffs from admission nodes (limit 2 s) | | | 0.28 | 0.35 |
+| Answered bulk orders (at least 58,600) | | | 60,418 | 60,410 |
+| Longest log copy of a drain, s | | | 50 | 70 |
+| Controller's CPU, % of a core: 0-60 s; 60-150 s; busiest second | | | 6; 11; 27 | 7; 12; 42 |
+| Controller's CPU time while the 640 nodes start, s; peak resident size, MiB | | | 5.1; 127 | 4.7; 131 |
+
+Every connection that failed without a fault belonged to an ejected gateway, and resumed with an exact final offset. The controller's figures are samples of `/proc` once per second; it is not a bottleneck.
+Six handoffs from the paused gateway-40 were reported as unresolved in run 5. We did not examine them.
+
+### What stands in the way now
+
+- **An ejected owner and its members depose each other.** In 25 of the 26 ejections, the log had 73 to 1,415 elections within 2.6 to 27 s, about half of them won by the owner. No other log had more than 6.
+  The exception, gateway-224 in run 4, had no election and no failed connection. The counts are the log lines "this node leads term", including suppressed ones.
+  The likely cause, from reading `HeldLog::seek_leader`: a member campaigns at once while the ejected owner leads and a fence is proposed, and the owner campaigns at once whenever it is a follower.
+  An owner with no CPU time to spare, as in [`slow_node`](slow-gateways.md), would lose that race; these owners had enough. We have neither reproduced nor fixed it.
+- **Those elections decide the p99 failover delay.** The worst were gateway-565 in run 4 (739 elections from 80 to 101 s, p99 20.1 s) and gateway-345 in run 5 (1,415 from 78 to 105 s).
+  The phases of the injected faults had a p99 of 0.86 to 1.33 s in run 4 and 1.4 to 3.4 s in run 5, so most of them would miss the limit too.
+- **They also decide the drain.** 30 of 31 gateways finished within 6.1 and 6.6 s. In both runs, the last one finished when a connection that had moved from it to gateway-565 failed over, after a freeze of 7.4 and 10.5 s.
+- **A gateway on a normal machine can be ejected.** Gateway-565 was, in both runs, during the 30% loss. Its machine was not among run 4's slow ones, but those of both other members of its log were.
+- **Logons** take 11.4 s on the median terminal machine, and 12.6 and 13.1 s at 90%. One machine in run 4 and three in run 5 exceeded 15 s; they had 39 to 56% steal.
+- **Overlapping chains:** all 200 handoffs committed. We did not examine why 2 and 9 chains did not overlap.
+
+The next steps are a simulator test that ejects an owner with spare CPU time and bounds the number of elections, and an owner that does not campaign while its members fence its connections.
+A run with `eject_slow_gateways = false` would show whether ejection gains anything at this size; there was none.
+
+## Where the time went in run 4
+
+```
+Phase (s)                                           counted  limit   half    90%   last  how the limit is counted
+-42.0 s: logons                                 90 machines   4.70  11.40  12.60  17.17  400000 TLS handshakes of 0.47 ms / 40 admission nodes
+50.2 s: failover gateway-64                  47 connections   0.69   1.01   1.79   2.55  the failover_timeout of 0.5 s + 3 client round trips of 64.8 ms
+60.0 s: move gateway-[0-599]                   595 gateways  10.19  10.14  10.25  10.81  the schedule of 10 s + 3 client round trips of 64.9 ms
+75.5 s: drain gateway-[0-30]                    31 gateways   0.41   5.35   6.06  13.04  6.1 client round trips of 67.4 ms at 30% loss
+76.0 s: failover gateway-343 and 1 more   1,332 connections   0.92   4.97   8.72   9.55  the failover_timeout of 0.5 s + 6.1 client round trips of 68.3 ms at 30% loss
+78.8 s: failover gateway-565                735 connections   0.90   9.75  22.94  23.18  the failover_timeout of 0.5 s + 6.1 client round trips of 65.3 ms at 30% loss
+87.5 s: move gateway-40                          1 gateways   1.19  15.63  15.63  15.63  the schedule of 1 s + 3 client round trips of 64.7 ms
+88.0 s: failover gateway-40                 437 connections   0.69   1.57   3.92   7.22  the failover_timeout of 0.5 s + 3 client round trips of 64.7 ms
+102.9 s: failover gateway-220 and 3 more  2,838 connections   0.69   1.71   3.64   7.10  the failover_timeout of 0.5 s + 3 client round trips of 64.6 ms
+105.7 s: failover gateway-235 and 3 more  2,905 connections   0.69   1.73   3.78   7.35  the failover_timeout of 0.5 s + 3 client round trips of 64.6 ms
+112.5 s: move bulk                             172 gateways   0.39   0.23   0.39   1.41  2 hops x 3 client round trips of 64.8 ms
+123.1 s: failover gateway-570 and 3 more  2,872 connections   0.69   2.03   4.15   7.64  the failover_timeout of 0.5 s + 3 client round trips of 64.6 ms
+125.6 s: failover gateway-54 and 1 more   1,429 connections   0.69   2.12   3.78   6.78  the failover_timeout of 0.5 s + 3 client round trips of 64.6 ms
+137.6 s: failover gateway-425 and 3 more  2,826 connections   0.69   1.83   4.08   7.37  the failover_timeout of 0.5 s + 3 client round trips of 64.3 ms
+
+The last ones                             machine      s   work  loop running  loop waiting  steal  idle  round trip p50 / p99  sync p50 / p99  why
+-42.0 s: logons
+  host200                                     200  17.17  4,444           16%           22%    52%   23%          7.57 / 30.41    5.24 / 23.29  steal 52% (median 6%); sync p99 23.3 ms (median 5.0)
+  host175                                     175  14.99  4,444           19%           18%    34%   33%          4.88 / 35.65    2.97 / 38.65  steal 34% (median 7%); sync p99 38.6 ms (median 5.0)
+  host238                                     238  14.46  4,444           24%           19%    25%   33%          5.08 / 23.20    3.33 / 13.22  steal 25% (median 7%)
+  host247                                     247  13.97  4,444           20%           17%    30%   36%          5.18 / 28.84    2.23 / 19.00  steal 30% (median 7%); sync p99 19.0 ms (median 4.8)
+  host203                                     203  13.41  4,444           18%           13%    26%   43%          3.36 / 31.20    1.17 / 23.53  steal 26% (median 7%); sync p99 23.5 ms (median 4.8)
+50.2 s: failover gateway-64
+  gateway-64                                  104   2.55     47           22%           40%    44%   19%         26.08 / 74.69    9.31 / 30.85  steal 44% (median 5%); round trip p50 26.1 ms (median 4.
+60.0 s: move gateway-[0-599]
+  gateway-544                                 104  10.81    110           21%           29%    62%   17%        32.64 / 119.54   16.38 / 50.62  steal 62% (median 6%); round trip p50 32.6 ms (median 4.
+  gateway-384                                 104  10.76    108           20%           29%    62%   17%        32.64 / 119.54   16.38 / 50.62  steal 62% (median 6%); round trip p50 32.6 ms (median 4.
+  gateway-534                                  94  10.45     78           23%           39%    33%   19%         16.52 / 58.98    5.51 / 33.87  steal 33% (median 6%); round trip p50 16.5 ms (median 4.
+  gateway-411                                 131  10.41     84           20%           36%    39%   21%         13.70 / 52.43    4.82 / 22.76  steal 39% (median 6%); sync p99 22.8 ms (median 5.1)
+  gateway-390                                 110  10.39     83           24%           38%    31%   24%         17.30 / 78.64    4.65 / 70.13  steal 31% (median 6%); round trip p50 17.3 ms (median 4.
+75.5 s: drain gateway-[0-30]
+  gateway-10                                   50  13.04    663           17%           22%     7%   36%          5.93 / 74.97     0.84 / 3.73  no outlier: waiting for others
+  gateway-6                                    46   6.11    673           28%           40%    18%   22%         13.50 / 52.69    2.49 / 19.98  sync p99 20.0 ms (median 6.0)
+  gateway-29                                   69   6.09    671           22%           23%     1%   41%          4.88 / 24.77     0.48 / 2.88  no outlier: waiting for others
+  gateway-28                                   68   6.06    623           25%           33%     1%   34%         10.62 / 60.29     0.90 / 4.52  no outlier: waiting for others
+76.0 s: failover gateway-343 and 1 more
+  gateway-343                                  63   9.55    682           24%           30%    21%   27%         11.53 / 42.99    2.07 / 24.78  steal 21% (median 7%); sync p99 24.8 ms (median 6.5)
+78.8 s: failover gateway-565
+  gateway-565                                 125  23.18    735           15%           24%    13%   30%          7.14 / 50.59    1.80 / 14.81  no outlier: waiting for others
+87.5 s: move gateway-40
+  gateway-40                                   80  15.63    683            3%            1%     2%   49%          2.46 / 49.81     0.49 / 1.42  fault: pause gateway-40
+88.0 s: failover gateway-40
+  gateway-40                                   80   7.22    437            0%            0%     2%   50%          2.28 / 49.81     0.49 / 1.19  fault: pause gateway-40
+102.9 s: failover gateway-220 and 3 more
+  gateway-220                                   -   7.10    723             -             -      -     -                     -               -  its host failed during the run
+105.7 s: failover gateway-235 and 3 more
+  gateway-235                                 115   7.35    706           27%           18%     3%   42%          2.90 / 14.93     0.62 / 2.61  its host failed during the run
+112.5 s: move bulk
+  gateway-450                                  10   1.41      2           26%           30%     5%   37%          5.21 / 28.46     1.03 / 3.60  more work (median 1)
+  gateway-40                                   80   1.30      1           15%           13%     1%   46%          2.75 / 12.26     0.60 / 0.92  no outlier: waiting for others
+  gateway-54                                   94   1.20      1           21%           46%    46%   14%         32.64 / 61.17    4.03 / 25.68  steal 46% (median 5%); round trip p50 32.6 ms (median 4.
+  gateway-214                                  94   1.01      1           20%           46%    49%   13%         34.87 / 61.17    4.03 / 25.68  steal 49% (median 5%); round trip p50 34.9 ms (median 4.
+  gateway-411                                 131   0.79      1           23%           40%    46%   15%         20.45 / 42.83   12.78 / 42.81  steal 46% (median 5%); round trip p50 20.4 ms (median 4.
+123.1 s: failover gateway-570 and 3 more
+  gateway-410                                 130   7.64    662            5%            1%     1%   91%          5.44 / 21.02     0.68 / 2.19  its host failed during the run
+125.6 s: failover gateway-54 and 1 more
+  gateway-374                                  94   6.78    726           16%           33%    51%   17%        25.82 / 105.91    9.44 / 61.68  steal 51% (median 6%); round trip p50 25.8 ms (median 4.
+137.6 s: failover gateway-425 and 3 more
+  gateway-585                                 145   7.37    723           18%            8%    16%   48%          3.49 / 26.12     0.85 / 6.18  its host failed during the run; steal 16% (median 5%)
+
+Single requests (ms, p50 / p99)                 own delay  handoff duration    other orders  order limit  UDP round trip  lost probes    4 KiB sync
+-42.0 s: logons                           242.22 / 467.66                 -               -         5.19    2.21 / 22.02            0  0.77 / 12.71
+0.0 s: before the first event                           -                 -  18.87 / 121.63        10.73    4.85 / 46.66            0  1.03 / 14.55
+50.2 s: failover gateway-64                960.50 / 1,088                 -  18.87 / 109.05        10.48    4.75 / 43.52            0  0.98 / 13.30
+60.0 s: move gateway-[0-599]               19.40 / 138.41   185.60 / 494.93  18.87 / 117.44        10.81    4.92 / 47.19            0  0.98 / 13.43
+75.5 s: drain gateway-[0-30]               53.74 / 18,119   289.41 / 759.17  29.36 / 570.43        15.81    7.41 / 52.17            5  1.00 / 14.22
+76.0 s: failover gateway-343 and 1 more     2,315 / 8,221                 -  35.65 / 738.20        17.60    8.29 / 53.48            5  1.02 / 14.61
+78.8 s: failover gateway-565               8,254 / 20,133                 -  20.97 / 234.88        11.53    5.28 / 45.35            5  0.98 / 13.50
+87.5 s: move gateway-40                    30.02 / 943.72   152.04 / 15,228  18.87 / 104.86        10.26    4.65 / 40.89            0  0.96 / 13.17
+88.0 s: failover gateway-40                624.95 / 1,141                 -  18.87 / 125.83        10.40    4.72 / 45.61            0  0.97 / 14.16
+102.9 s: failover gateway-220 and 3 more   645.92 / 1,149                 -   18.87 / 83.89        10.06    4.55 / 34.87           77  0.95 / 10.62
+105.7 s: failover gateway-235 and 3 more  624.95 / 855.64                 -   18.87 / 96.47        10.19    4.62 / 37.22          246  0.95 / 11.73
+112.5 s: move bulk                         28.84 / 264.24   161.48 / 700.45  18.87 / 109.05        10.60    4.82 / 38.80          117  0.97 / 13.11
+123.1 s: failover gateway-570 and 3 more   637.53 / 1,334                 -   17.83 / 96.47        10.07    4.55 / 40.63          381  0.96 / 11.14
+125.6 s: failover gateway-54 and 1 more    721.42 / 1,913                 -   17.83 / 88.08        10.08    4.55 / 39.85          433  0.97 / 11.40
+137.6 s: failover gateway-425 and 3 more   671.09 / 1,040                 -   17.83 / 92.27         9.59    4.33 / 35.39          515  0.94 / 11.40
+
+Handoffs of each phase        requested  committed  aborted  refused  unresolved  overlapped
+60.0 s: move gateway-[0-599]     49,653     49,653        0        0           0           0
+75.5 s: drain gateway-[0-30]     20,633     20,633        0        0           0           0
+87.5 s: move gateway-40             683        265      418        0           0           0
+112.5 s: move bulk                  200        200        0        0           0          98
+
+Event loops up to the 90%                        of  computing  system calls  waiting for a core  asleep  log and other threads
+-42.0 s: logons                               nodes        32%           18%                 21%     28%                    35%
+0.0 s: before the first event                 nodes        12%           11%                 26%     51%                     3%
+50.2 s: failover gateway-64                   nodes        12%           11%                 26%     51%                     3%
+60.0 s: move gateway-[0-599]                  nodes        14%           11%                 28%     48%                     3%
+75.5 s: drain gateway-[0-30]                  nodes        16%           10%                 35%     39%                     2%
+76.0 s: failover gateway-343 and 1 more       nodes        15%           12%                 34%     39%                     2%
+78.8 s: failover gateway-565                  nodes        13%           10%                 27%     49%                     3%
+87.5 s: move gateway-40                       nodes         2%            1%                  1%     95%                     1%
+88.0 s: failover gateway-40                   nodes        13%           10%                 25%     52%                     3%
+102.9 s: failover gateway-220 and 3 more      nodes        13%           10%                 25%     52%                     3%
+105.7 s: failover gateway-235 and 3 more      nodes        13%           10%                 26%     51%                     3%
+112.5 s: move bulk                            nodes        14%           11%                 27%     47%                     3%
+123.1 s: failover gateway-570 and 3 more      nodes        13%           10%                 25%     52%                     3%
+125.6 s: failover gateway-54 and 1 more       nodes        13%           10%                 25%     52%                     3%
+137.6 s: failover gateway-425 and 3 more      nodes        13%           10%                 24%     53%                     3%
+-42.0 s: logons                           terminals        14%            5%                  9%     72%                     0%
+0.0 s: before the first event             terminals        12%           12%                 30%     46%                     0%
+50.2 s: failover gateway-64               terminals        12%           12%                 30%     46%                     0%
+60.0 s: move gateway-[0-599]              terminals        12%           12%                 30%     46%                     0%
+75.5 s: drain gateway-[0-30]              terminals        16%           15%                 34%     35%                     0%
+76.0 s: failover gateway-343 and 1 more   terminals        15%           14%                 33%     38%                     0%
+78.8 s: failover gateway-565              terminals        13%           13%                 31%     43%                     0%
+87.5 s: move gateway-40                   terminals        13%           12%                 31%     44%                     0%
+88.0 s: failover gateway-40               terminals        13%           12%                 31%     44%                     0%
+102.9 s: failover gateway-220 and 3 more  terminals        13%           12%                 31%     44%                     0%
+105.7 s: failover gateway-235 and 3 more  terminals        13%           12%                 31%     44%                     0%
+112.5 s: move bulk                        terminals        13%           12%                 31%     44%                     0%
+123.1 s: failover gateway-570 and 3 more  terminals        13%           12%                 31%     44%                     0%
+125.6 s: failover gateway-54 and 1 more   terminals        13%           12%                 30%     45%                     0%
+137.6 s: failover gateway-425 and 3 more  terminals        13%           12%                 31%     44%                     0%
+
+Cores of a machine up to the 90%               role  total  nodes  proxies  terminals  kernel and others  steal  idle
+-42.0 s: logons                             servers   6.01   0.72     0.34       0.00               0.95   0.68  3.31
+0.0 s: before the first event               servers   5.98   0.99     0.45       0.00               1.68   0.64  2.22
+50.2 s: failover gateway-64                 servers   5.98   0.99     0.45       0.00               1.70   0.60  2.24
+60.0 s: move gateway-[0-599]                servers   5.98   1.05     0.45       0.00               1.70   0.59  2.18
+75.5 s: drain gateway-[0-30]                servers   5.96   1.19     0.60       0.00               1.81   0.51  1.85
+76.0 s: failover gateway-343 and 1 more     servers   5.97   1.13     0.56       0.00               1.78   0.54  1.96
+78.8 s: failover gateway-565                servers   5.98   1.01     0.48       0.00               1.72   0.57  2.20
+87.5 s: move gateway-40                     servers   5.98   0.99     0.46       0.00               1.70   0.57  2.27
+88.0 s: failover gateway-40                 servers   5.98   0.99     0.46       0.00               1.70   0.57  2.25
+102.9 s: failover gateway-220 and 3 more    servers   5.98   0.99     0.46       0.00               1.73   0.52  2.28
+105.7 s: failover gateway-235 and 3 more    servers   5.98   0.99     0.47       0.00               1.74   0.52  2.26
+112.5 s: move bulk                          servers   5.98   1.00     0.47       0.00               1.72   0.55  2.24
+123.1 s: failover gateway-570 and 3 more    servers   5.98   0.99     0.45       0.00               1.71   0.55  2.28
+125.6 s: failover gateway-54 and 1 more     servers   5.98   0.99     0.45       0.00               1.69   0.56  2.28
+137.6 s: failover gateway-425 and 3 more    servers   5.98   0.98     0.45       0.00               1.71   0.54  2.30
+-42.0 s: logons                           terminals   3.98   0.00     0.00       0.78               0.69   0.34  2.17
+0.0 s: before the first event             terminals   3.93   0.00     0.00       0.96               1.22   0.37  1.38
+50.2 s: failover gateway-64               terminals   3.93   0.00     0.00       0.96               1.24   0.35  1.38
+60.0 s: move gateway-[0-599]              terminals   3.93   0.00     0.00       0.97               1.24   0.33  1.39
+75.5 s: drain gateway-[0-30]              terminals   3.97   0.00     0.00       1.27               1.23   0.41  1.06
+76.0 s: failover gateway-343 and 1 more   terminals   3.95   0.00     0.00       1.18               1.24   0.39  1.15
+78.8 s: failover gateway-565              terminals   3.94   0.00     0.00       1.03               1.24   0.35  1.32
+87.5 s: move gateway-40                   terminals   3.94   0.00     0.00       1.00               1.24   0.34  1.35
+88.0 s: failover gateway-40               terminals   3.94   0.00     0.00       1.00               1.25   0.31  1.36
+102.9 s: failover gateway-220 and 3 more  terminals   3.94   0.00     0.00       1.01               1.26   0.32  1.34
+105.7 s: failover gateway-235 and 3 more  terminals   3.93   0.00     0.00       1.01               1.26   0.33  1.34
+112.5 s: move bulk                        terminals   3.94   0.00     0.00       1.00               1.26   0.34  1.34
+123.1 s: failover gateway-570 and 3 more  terminals   3.93   0.00     0.00       1.00               1.25   0.33  1.36
+125.6 s: failover gateway-54 and 1 more   terminals   3.93   0.00     0.00       1.00               1.25   0.31  1.37
+137.6 s: failover gateway-425 and 3 more  terminals   3.93   0.00     0.00       0.99               1.26   0.32  1.36
+```
+
+## Where the time went in run 5
+
+```
+Phase (s)                                           counted  limit   half    90%   last  how the limit is counted
+-42.0 s: logons                                 90 machines   4.70  11.41  13.11  22.24  400000 TLS handshakes of 0.47 ms / 40 admission nodes
+1.2 s: failover gateway-64 and 2 more     2,084 connections   0.70   4.00   4.59   6.55  the failover_timeout of 0.5 s + 3 client round trips of 65.1 ms
+3.4 s: failover gateway-43 and 3 more     2,730 connections   0.69   3.28   5.37   9.64  the failover_timeout of 0.5 s + 3 client round trips of 64.9 ms
+12.3 s: failover gateway-297                652 connections   0.69   3.96   5.05   7.22  the failover_timeout of 0.5 s + 3 client round trips of 64.9 ms
+60.0 s: move gateway-[0-599]                   588 gateways  10.20  10.15  10.26  10.54  the schedule of 10 s + 3 client round trips of 65.1 ms
+75.1 s: failover gateway-121 and 5 more   4,140 connections   0.91   9.19  19.51  28.01  the failover_timeout of 0.5 s + 6.1 client round trips of 66.2 ms at 30% loss
+75.5 s: drain gateway-[0-30]                    31 gateways   0.42   5.55   6.07  12.29  6.1 client round trips of 68.5 ms at 30% loss
+77.2 s: failover gateway-88 and 1 more    1,382 connections   0.92   3.81   5.13   7.59  the failover_timeout of 0.5 s + 6.1 client round trips of 69.2 ms at 30% loss
+87.5 s: move gateway-40                          1 gateways   1.19  15.82  15.82  15.82  the schedule of 1 s + 3 client round trips of 64.9 ms
+88.0 s: failover gateway-40                 517 connections   0.70   1.35   3.34   6.56  the failover_timeout of 0.5 s + 3 client round trips of 65.3 ms
+100.6 s: failover gateway-220 and 3 more  2,869 connections   0.69   1.86   3.83   7.70  the failover_timeout of 0.5 s + 3 client round trips of 64.7 ms
+104.7 s: failover gateway-75 and 3 more   2,928 connections   0.69   1.95   3.51   7.10  the failover_timeout of 0.5 s + 3 client round trips of 64.8 ms
+107.6 s: failover gateway-294 and 1 more  1,420 connections   0.69   2.11   3.43   6.21  the failover_timeout of 0.5 s + 3 client round trips of 64.8 ms
+112.5 s: move bulk                             172 gateways   0.39   0.25   0.59   1.74  2 hops x 3 client round trips of 64.8 ms
+123.4 s: failover gateway-410 and 3 more  2,977 connections   0.69   3.36   5.35   9.45  the failover_timeout of 0.5 s + 3 client round trips of 64.9 ms
+132.4 s: failover gateway-384 and 1 more  1,222 connections   0.69   3.50   5.39   8.64  the failover_timeout of 0.5 s + 3 client round trips of 64.5 ms
+134.6 s: failover gateway-105 and 2 more  2,178 connections   0.69   2.20   3.67   7.62  the failover_timeout of 0.5 s + 3 client round trips of 64.4 ms
+
+The last ones                             machine      s   work  loop running  loop waiting  steal  idle  round trip p50 / p99  sync p50 / p99  why
+-42.0 s: logons
+  host198                                     198  22.24  4,444           17%           25%    56%   19%         13.11 / 72.35    7.37 / 41.16  steal 56% (median 5%); round trip p50 13.1 ms (median 2.
+  host200                                     200  18.49  4,444           15%           24%    53%   22%          9.37 / 51.38    4.88 / 31.62  steal 53% (median 5%); round trip p99 51.4 ms (median 19
+  host177                                     177  16.47  4,444           18%           20%    39%   32%          7.08 / 32.77    2.28 / 34.88  steal 39% (median 5%); sync p99 34.9 ms (median 4.4)
+  host247                                     247  14.85  4,444           22%           22%    34%   30%          5.73 / 31.85    2.56 / 25.30  steal 34% (median 6%); sync p99 25.3 ms (median 4.3)
+  host161                                     161  14.54  4,448           21%           18%    29%   34%          4.85 / 45.09    2.74 / 39.11  steal 29% (median 6%); sync p99 39.1 ms (median 4.3)
+1.2 s: failover gateway-64 and 2 more
+  gateway-64                                  104   6.55    758           24%           23%    39%   28%        21.36 / 229.64    2.07 / 81.83  steal 39% (median 6%); round trip p50 21.4 ms (median 4.
+3.4 s: failover gateway-43 and 3 more
+  gateway-43                                   83   9.64    685           16%           25%    61%   17%        24.51 / 168.82    9.24 / 68.46  steal 61% (median 6%); round trip p50 24.5 ms (median 4.
+12.3 s: failover gateway-297
+  gateway-297                                  17   7.22    652           22%           26%    51%   20%        23.33 / 122.68    4.82 / 64.58  steal 51% (median 6%); round trip p50 23.3 ms (median 4.
+60.0 s: move gateway-[0-599]
+  gateway-384                                 104  10.54    281           38%           12%    36%   42%         14.29 / 74.45    1.59 / 46.23  more work (median 83); steal 36% (median 4%); round trip
+  gateway-89                                  129  10.49     83           25%           42%    25%   23%         11.21 / 42.73    3.75 / 16.11  steal 25% (median 4%); sync p99 16.1 ms (median 4.7)
+  gateway-281                                   1  10.47     86           27%           39%    44%   17%         20.71 / 70.78    5.87 / 30.00  steal 44% (median 4%); round trip p50 20.7 ms (median 4.
+  gateway-121                                   1  10.47     78           23%           44%    44%   17%         20.71 / 70.78    5.87 / 30.00  steal 44% (median 4%); round trip p50 20.7 ms (median 4.
+  gateway-554                                 114  10.47    105           22%           30%    49%   19%         16.38 / 53.74    6.00 / 32.10  steal 49% (median 4%); round trip p50 16.4 ms (median 4.
+75.1 s: failover gateway-121 and 5 more
+  gateway-345                                  65  28.01    680           22%           21%    26%   31%          8.09 / 46.92    1.70 / 20.05  steal 26% (median 5%); sync p99 20.1 ms (median 5.9)
+75.5 s: drain gateway-[0-30]
+  gateway-1                                    41  12.29    651           17%           20%     3%   39%          6.03 / 47.71     0.54 / 2.78  no outlier: waiting for others
+  gateway-4                                    44   6.59    716           27%           32%     3%   35%          7.90 / 28.31     0.60 / 2.65  no outlier: waiting for others
+  gateway-26                                   66   6.22    718           30%           35%     3%   35%         10.88 / 41.68    0.70 / 10.79  no outlier: waiting for others
+  gateway-22                                   62   6.07    678           32%           34%     2%   36%          6.32 / 29.88     0.50 / 1.72  no outlier: waiting for others
+77.2 s: failover gateway-88 and 1 more
+  gateway-91                                  131   7.59    659           19%           36%    48%   17%        26.87 / 101.19    5.96 / 34.03  steal 48% (median 6%); round trip p50 26.9 ms (median 8.
+87.5 s: move gateway-40
+  gateway-40                                   80  15.82    637            4%            2%    14%   39%          4.62 / 37.75     0.91 / 4.98  fault: pause gateway-40
+88.0 s: failover gateway-40
+  gateway-40                                   80   6.56    517            0%            0%    12%   39%          5.64 / 31.59     0.92 / 4.07  fault: pause gateway-40
+100.6 s: failover gateway-220 and 3 more
+  gateway-540                                   -   7.70    696             -             -      -     -                     -               -  its host failed during the run
+104.7 s: failover gateway-75 and 3 more
+  gateway-555                                 115   7.10    771           15%           14%    16%   42%          3.47 / 29.23     0.86 / 4.92  its host failed during the run; steal 16% (median 5%)
+107.6 s: failover gateway-294 and 1 more
+  gateway-294                                  14   6.21    729           19%           24%    57%   19%        35.39 / 205.52   11.73 / 94.25  steal 57% (median 4%); round trip p50 35.4 ms (median 4.
+112.5 s: move bulk
+  gateway-450                                  10   1.74      2           35%           41%     8%   27%          7.60 / 46.15     1.58 / 4.76  more work (median 1)
+  gateway-40                                   80   1.30      1           19%           18%     3%   42%           2.77 / 8.19     0.52 / 1.01  no outlier: waiting for others
+  gateway-458                                  18   1.06      1           29%           41%    44%   16%         21.23 / 56.01     6.98 / 7.64  steal 44% (median 5%); round trip p50 21.2 ms (median 4.
+  gateway-557                                 117   1.03      1           23%           45%    50%   11%         29.88 / 96.27    9.04 / 22.83  steal 50% (median 5%); round trip p50 29.9 ms (median 4.
+  gateway-475                                  35   0.88      2           28%           30%    13%   38%          3.39 / 23.55     1.25 / 3.40  more work (median 1)
+123.4 s: failover gateway-410 and 3 more
+  gateway-410                                 130   9.45    700           12%            9%     7%   69%         6.59 / 127.26     0.92 / 8.59  its host failed during the run; round trip p99 127.3 ms
+132.4 s: failover gateway-384 and 1 more
+  gateway-265                                 145   8.64    703           19%            8%     1%   54%          2.49 / 13.57     0.48 / 2.12  its host failed during the run
+134.6 s: failover gateway-105 and 2 more
+  gateway-425                                 145   7.62    690           21%            8%     1%   56%          2.36 / 13.57     0.44 / 2.12  its host failed during the run
+
+Single requests (ms, p50 / p99)                 own delay  handoff duration    other orders  order limit  UDP round trip  lost probes    4 KiB sync
+-42.0 s: logons                           270.53 / 570.43                 -               -         5.06    2.16 / 29.88            0  0.74 / 12.32
+0.0 s: before the first event                           -                 -  18.87 / 134.22        10.42    4.72 / 52.17           11  0.98 / 16.38
+1.2 s: failover gateway-64 and 2 more       2,567 / 4,211                 -  19.92 / 209.72        11.20    5.08 / 69.73            0  1.04 / 20.32
+3.4 s: failover gateway-43 and 3 more       1,275 / 6,845                 -  18.87 / 159.38        10.85    4.92 / 58.98            0  1.02 / 18.35
+12.3 s: failover gateway-297                1,988 / 4,094                 -  18.87 / 117.44        10.90    4.95 / 49.55            1  1.00 / 16.25
+60.0 s: move gateway-[0-599]               20.32 / 127.40   192.94 / 484.44  19.92 / 117.44        11.25    5.14 / 46.92            0  0.96 / 14.94
+75.1 s: failover gateway-121 and 5 more   11,543 / 24,696                 -  23.07 / 520.09        13.42    6.23 / 54.79           15  0.97 / 15.14
+75.5 s: drain gateway-[0-30]               67.63 / 22,683   318.77 / 901.78   35.65 / 1,007        18.03    8.52 / 61.08           15  0.99 / 16.52
+77.2 s: failover gateway-88 and 1 more      1,837 / 4,463                 -   39.85 / 1,208        19.47    9.24 / 63.96           14  0.99 / 16.91
+87.5 s: move gateway-40                     55.84 / 1,132   299.89 / 15,498  18.87 / 142.61        10.71    4.88 / 46.66            0  0.94 / 13.83
+88.0 s: failover gateway-40                658.51 / 1,367                 -  19.92 / 159.38        11.51    5.28 / 48.50            0  0.96 / 14.68
+100.6 s: failover gateway-220 and 3 more   784.33 / 1,627                 -  18.87 / 104.86        10.24    4.65 / 41.68           94  0.94 / 13.11
+104.7 s: failover gateway-75 and 3 more    696.25 / 1,854                 -   18.87 / 96.47        10.67    4.85 / 42.47          249  0.97 / 13.37
+107.6 s: failover gateway-294 and 1 more   885.00 / 2,248                 -  19.92 / 113.25        10.67    4.85 / 49.55          261  0.97 / 14.88
+112.5 s: move bulk                          26.21 / 1,837   169.87 / 759.17  19.92 / 150.99        10.65    4.85 / 63.96           67  0.95 / 17.43
+123.4 s: failover gateway-410 and 3 more   763.36 / 3,439                 -  19.92 / 142.61        10.80    4.92 / 59.77          461  0.97 / 16.65
+132.4 s: failover gateway-384 and 1 more   637.53 / 2,231                 -  18.87 / 130.02         9.85    4.46 / 54.00          561  0.94 / 14.88
+134.6 s: failover gateway-105 and 2 more   830.47 / 1,887                 -  17.83 / 121.63         9.65    4.36 / 50.33          421  0.93 / 14.02
+
+Handoffs of each phase        requested  committed  aborted  refused  unresolved  overlapped
+60.0 s: move gateway-[0-599]     49,586     49,586        0        0           0           0
+75.5 s: drain gateway-[0-30]     20,925     20,925        0        0           0           0
+87.5 s: move gateway-40             637        199      432        0           6           0
+112.5 s: move bulk                  200        200        0        0           0          91
+
+Event loops up to the 90%                        of  computing  system calls  waiting for a core  asleep  log and other threads
+-42.0 s: logons                               nodes        30%           17%                 26%     28%                    32%
+0.0 s: before the first event                 nodes        13%           10%                 27%     49%                     2%
+1.2 s: failover gateway-64 and 2 more         nodes        14%           10%                 27%     48%                     3%
+3.4 s: failover gateway-43 and 3 more         nodes        14%           10%                 28%     48%                     3%
+12.3 s: failover gateway-297                  nodes        14%           10%                 27%     49%                     2%
+60.0 s: move gateway-[0-599]                  nodes        16%           11%                 30%     44%                     3%
+75.1 s: failover gateway-121 and 5 more       nodes        16%           11%                 31%     43%                     2%
+75.5 s: drain gateway-[0-30]                  nodes        21%           10%                 36%     33%                     2%
+77.2 s: failover gateway-88 and 1 more        nodes        18%           11%                 36%     35%                     2%
+87.5 s: move gateway-40                       nodes         4%            1%                  2%     94%                     0%
+88.0 s: failover gateway-40                   nodes        14%           10%                 27%     49%                     2%
+100.6 s: failover gateway-220 and 3 more      nodes        14%           10%                 26%     50%                     2%
+104.7 s: failover gateway-75 and 3 more       nodes        14%           10%                 26%     49%                     2%
+107.6 s: failover gateway-294 and 1 more      nodes        14%           10%                 27%     49%                     3%
+112.5 s: move bulk                            nodes        16%           11%                 29%     44%                     3%
+123.4 s: failover gateway-410 and 3 more      nodes        15%           10%                 26%     50%                     3%
+132.4 s: failover gateway-384 and 1 more      nodes        14%           10%                 26%     50%                     3%
+134.6 s: failover gateway-105 and 2 more      nodes        14%           10%                 26%     50%                     3%
+-42.0 s: logons                           terminals        14%            5%                 10%     70%                     0%
+0.0 s: before the first event             terminals        12%           12%                 30%     46%                     0%
+1.2 s: failover gateway-64 and 2 more     terminals        13%           12%                 30%     45%                     0%
+3.4 s: failover gateway-43 and 3 more     terminals        12%           12%                 30%     45%                     0%
+12.3 s: failover gateway-297              terminals        12%           12%                 30%     46%                     0%
+60.0 s: move gateway-[0-599]              terminals        12%           12%                 30%     45%                     0%
+75.1 s: failover gateway-121 and 5 more   terminals        14%           13%                 32%     41%                     0%
+75.5 s: drain gateway-[0-30]              terminals        16%           15%                 33%     35%                     0%
+77.2 s: failover gateway-88 and 1 more    terminals        16%           15%                 33%     36%                     0%
+87.5 s: move gateway-40                   terminals        13%           12%                 31%     45%                     0%
+88.0 s: failover gateway-40               terminals        13%           12%                 31%     44%                     0%
+100.6 s: failover gateway-220 and 3 more  terminals        13%           12%                 31%     44%                     0%
+104.7 s: failover gateway-75 and 3 more   terminals        13%           12%                 30%     44%                     0%
+107.6 s: failover gateway-294 and 1 more  terminals        13%           12%                 30%     45%                     0%
+112.5 s: move bulk                        terminals        13%           12%                 31%     44%                     0%
+123.4 s: failover gateway-410 and 3 more  terminals        13%           12%                 30%     44%                     0%
+132.4 s: failover gateway-384 and 1 more  terminals        13%           12%                 31%     44%                     0%
+134.6 s: failover gateway-105 and 2 more  terminals        13%           12%                 32%     43%                     0%
+
+Cores of a machine up to the 90%               role  total  nodes  proxies  terminals  kernel and others  steal  idle
+-42.0 s: logons                             servers   6.00   0.97     0.32       0.00               1.26   0.63  2.82
+0.0 s: before the first event               servers   5.98   1.01     0.46       0.00               1.69   0.61  2.20
+1.2 s: failover gateway-64 and 2 more       servers   5.98   1.05     0.47       0.00               1.67   0.69  2.11
+3.4 s: failover gateway-43 and 3 more       servers   5.98   1.05     0.46       0.00               1.68   0.67  2.13
+12.3 s: failover gateway-297                servers   5.98   1.01     0.46       0.00               1.68   0.65  2.18
+60.0 s: move gateway-[0-599]                servers   5.98   1.10     0.46       0.00               1.72   0.58  2.13
+75.1 s: failover gateway-121 and 5 more     servers   5.98   1.10     0.52       0.00               1.73   0.58  2.05
+75.5 s: drain gateway-[0-30]                servers   5.97   1.24     0.61       0.00               1.79   0.54  1.80
+77.2 s: failover gateway-88 and 1 more      servers   5.97   1.20     0.59       0.00               1.78   0.55  1.85
+87.5 s: move gateway-40                     servers   5.98   1.02     0.47       0.00               1.70   0.57  2.22
+88.0 s: failover gateway-40                 servers   5.98   1.03     0.47       0.00               1.69   0.61  2.18
+100.6 s: failover gateway-220 and 3 more    servers   5.98   1.03     0.46       0.00               1.73   0.51  2.26
+104.7 s: failover gateway-75 and 3 more     servers   5.98   1.04     0.47       0.00               1.70   0.58  2.19
+107.6 s: failover gateway-294 and 1 more    servers   5.98   1.05     0.48       0.00               1.71   0.57  2.17
+112.5 s: move bulk                          servers   5.98   1.06     0.48       0.00               1.71   0.56  2.17
+123.4 s: failover gateway-410 and 3 more    servers   5.98   1.05     0.46       0.00               1.69   0.55  2.23
+132.4 s: failover gateway-384 and 1 more    servers   5.98   1.04     0.46       0.00               1.73   0.54  2.21
+134.6 s: failover gateway-105 and 2 more    servers   5.98   1.03     0.46       0.00               1.77   0.52  2.21
+-42.0 s: logons                           terminals   3.98   0.00     0.00       0.78               0.74   0.36  2.10
+0.0 s: before the first event             terminals   3.94   0.00     0.00       0.97               1.22   0.38  1.36
+1.2 s: failover gateway-64 and 2 more     terminals   3.94   0.00     0.00       0.98               1.21   0.42  1.33
+3.4 s: failover gateway-43 and 3 more     terminals   3.94   0.00     0.00       0.97               1.21   0.42  1.33
+12.3 s: failover gateway-297              terminals   3.93   0.00     0.00       0.97               1.21   0.39  1.36
+60.0 s: move gateway-[0-599]              terminals   3.94   0.00     0.00       0.97               1.25   0.34  1.38
+75.1 s: failover gateway-121 and 5 more   terminals   3.95   0.00     0.00       1.10               1.23   0.38  1.23
+75.5 s: drain gateway-[0-30]              terminals   3.97   0.00     0.00       1.27               1.21   0.44  1.04
+77.2 s: failover gateway-88 and 1 more    terminals   3.96   0.00     0.00       1.24               1.22   0.43  1.07
+87.5 s: move gateway-40                   terminals   3.94   0.00     0.00       1.00               1.24   0.35  1.36
+88.0 s: failover gateway-40               terminals   3.94   0.00     0.00       1.00               1.23   0.38  1.33
+100.6 s: failover gateway-220 and 3 more  terminals   3.94   0.00     0.00       1.00               1.27   0.30  1.37
+104.7 s: failover gateway-75 and 3 more   terminals   3.94   0.00     0.00       1.01               1.24   0.33  1.36
+107.6 s: failover gateway-294 and 1 more  terminals   3.94   0.00     0.00       1.00               1.23   0.34  1.37
+112.5 s: move bulk                        terminals   3.94   0.00     0.00       1.01               1.23   0.39  1.32
+123.4 s: failover gateway-410 and 3 more  terminals   3.94   0.00     0.00       1.00               1.24   0.35  1.35
+132.4 s: failover gateway-384 and 1 more  terminals   3.94   0.00     0.00       0.99               1.27   0.33  1.34
+134.6 s: failover gateway-105 and 2 more  terminals   3.94   0.00     0.00       0.98               1.31   0.34  1.31
+```
