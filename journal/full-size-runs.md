@@ -480,7 +480,7 @@ Six handoffs from the paused gateway-40 were reported as unresolved in run 5. We
 - **An ejected owner and its members depose each other.** In 25 of the 26 ejections, the log had 73 to 1,415 elections within 2.6 to 27 s, about half of them won by the owner. No other log had more than 6.
   The exception, gateway-224 in run 4, had no election and no failed connection. The counts are the log lines "this node leads term", including suppressed ones.
   The likely cause, from reading `HeldLog::seek_leader`: a member campaigns at once while the ejected owner leads and a fence is proposed, and the owner campaigns at once whenever it is a follower.
-  An owner with no CPU time to spare, as in [`slow_node`](slow-gateways.md), would lose that race; these owners had enough. We have neither reproduced nor fixed it.
+  An owner with no CPU time to spare, as in [`slow_node`](slow-gateways.md), would lose that race; these owners had enough. It was then reproduced and [fixed](slow-gateways.md) in the simulator.
 - **Those elections decide the p99 failover delay.** The worst were gateway-565 in run 4 (739 elections from 80 to 101 s, p99 20.1 s) and gateway-345 in run 5 (1,415 from 78 to 105 s).
   The phases of the injected faults had a p99 of 0.86 to 1.33 s in run 4 and 1.4 to 3.4 s in run 5, so most of them would miss the limit too.
 - **They also decide the drain.** 30 of 31 gateways finished within 6.1 and 6.6 s. In both runs, the last one finished when a connection that had moved from it to gateway-565 failed over, after a freeze of 7.4 and 10.5 s.

@@ -40,6 +40,11 @@ The delay's baseline was first the lowest mean of an interval. A gateway that wa
 
 An ejection also needs a latest delay of 400 ms. On a busy host, `group_failures_lossy` had lost a gateway for a delay of 229 ms, at 30% loss, and a later fault then met no handoff there. A delay that falls by a quarter restarts the 0.8 s, because the backlog of a pause lasts longer between distant servers. The tables above precede both conditions.
 
+## The owner and its members deposed each other
+
+At [full size](full-size-runs.md), 25 of 26 ejections caused 73 to 1,415 elections, and failovers of up to 23 s. An owner behind a slow machine has the CPU time to campaign at once, before the member has committed its fence.
+`hst_load slow_machine --eject true` had shown that all along in its "group changes", which we had not read. An ejected owner now waits 1 s, which took that count from 265 to 7. The full size has not run again.
+
 ## What stands in the way of 2 s
 
 Detection takes 1.2 to 1.4 s, because the backlog of a pause must not cause an ejection. A client then still has the timeout of the last QUEUE_DELAY until the owner's next packet reaches it.

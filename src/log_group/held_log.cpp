@@ -385,7 +385,14 @@ bool HeldLog::needs_leader() const {
 void HeldLog::seek_leader() {
   Follower* follower = consensus_->find_follower();
   if (!follower || !get_group().get_local_slot()) return;
-  if (is_own() && !table_.is_sealed()) return consensus_->campaign(0s);
+  if (is_own() && !table_.is_sealed()) {
+    // An ejected owner leaves a member time for its fences and resumes. Otherwise they depose each other.
+    const TimePoint return_time = term_change_time_ + context_.config.member_timeout / 2;
+    if (owner_monitor_.is_ejected() && get_term_slot(get_replica().get_promised_term()) != kOwnerSlot &&
+        context_.schedule.get_time() < return_time)
+      return context_.schedule.request_update_at(return_time);
+    return consensus_->campaign(0s);
+  }
   // A client's failover would wait in the queues of the slow owner. That returns when no client waits.
   if (follower->get_leader() == id_ && context_.schedule.get_time() < failover_end_time_ &&
       !proposals_.is_empty())

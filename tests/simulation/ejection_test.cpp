@@ -32,6 +32,20 @@ TEST(EjectionTest, TerminalsLeaveAGatewayThatCannotHandOff) {
   EXPECT_EQ(result.values.at("all unanswered orders"), 0);
 }
 
+// This owner has the CPU time to answer each election at once.
+TEST(EjectionTest, OwnerAndMembersDoNotDeposeEachOther) {
+  set_log_level(LogLevel::kOff);
+  const LoadResult result =
+      run_load({.gateway_count = 3,
+                .slow_machine = {.datagram_cost = 30us, .stall_share = 0.7, .max_stall = 64ms},
+                .ejects_slow_gateways = true,
+                .steady_duration = 10s},
+               /*seed=*/1, /*classifies_packets=*/false);
+  EXPECT_GT(result.values.at("1 steady failovers"), 0);
+  EXPECT_LE(result.values.at("all group changes"), 12);
+  EXPECT_EQ(result.values.at("all failed terminals"), 0);
+}
+
 TEST(EjectionTest, GatewayThatKeepsUpStays) {
   const LoadResult result = run_slow_gateway(0.8, /*ejects_slow_gateways=*/true);
   EXPECT_EQ(result.values.at("all group changes"), 0);
