@@ -192,8 +192,11 @@ DeliveryAnswer LogRegistry::answer_query(const OwnershipId& ownership,
     const bool has_no_table = record->state == LogState::kFinished || missing_logs_.is_lost(record->log);
     return {has_no_table ? DeliveryState::kUnknown : DeliveryState::kPending, {}};
   }
-  // This node may have lost its disk, so it must not end a query that another member can answer.
-  return {context_.config.replica_count > 1 ? DeliveryState::kPending : DeliveryState::kUnknown, {}};
+  // kUnknown ends the client's query, so this node must not give it while another may have the answer: a
+  // further member, or a node that the controller's answer to a lookup names.
+  const bool may_be_held_elsewhere =
+      context_.config.replica_count > 1 || context_.records.find_known_log(ownership.incarnation) != nullptr;
+  return {may_be_held_elsewhere ? DeliveryState::kPending : DeliveryState::kUnknown, {}};
 }
 
 bool LogRegistry::may_have_expired_rows(Incarnation log) const {

@@ -32,6 +32,20 @@ TEST(OneCopyTest, AnswersUnknownSoonAfterTheLossOfTheDisk) {
   EXPECT_EQ(group.workload.repeat_query(group.ownership, QueryKind::kFence, 1s), kUnknown);
 }
 
+TEST(OneCopyTest, NodeThatLooksUpTheLogOfAStoppedOwnerLeavesTheQueryPending) {
+  GroupFixture group({.replica_count = 1});
+  group.cluster.kill_node(0);
+  for (int query_index = 0; query_index < 3; ++query_index) {
+    group.cluster.get_log(1).locate_log(group.ownership.incarnation, 0);
+    group.cluster.run_for(500ms);
+    ASSERT_NE(group.cluster.get_log(1).find_log_secret(group.ownership.incarnation), nullptr);
+    EXPECT_EQ(group.workload.query_process(group.cluster.get_process(1), group.ownership, QueryKind::kFence),
+              kPending);
+  }
+  group.cluster.restart_node(0);
+  EXPECT_EQ(group.workload.repeat_query(group.ownership), make_delivered(100));
+}
+
 TEST(OneCopyTest, AnswersUnknownAfterTheRestoreOfAnOpenDirectory) {
   using enum sim::MemoryDisk::RestoreMode;
   for (const auto mode : {kCopy, kInPlace}) {
