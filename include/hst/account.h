@@ -6,6 +6,7 @@
 #include <string>
 #include <vector>
 
+#include "hst/mailbox.h"
 #include "hst/types.h"
 
 namespace hst {
@@ -56,6 +57,9 @@ class Account {
   // this object. An isolated owner learns only afterwards that its changes are void, so code outside a
   // session's handlers needs this before it confirms a change to another system.
   void request_outcome(OutcomeCallback callback);
+
+  // Keep no reference, as for the account itself.
+  Mailbox& get_mailbox();
 
   // The connections on this node and the latest others, oldest first.
   std::vector<SessionProgress> list_sessions() const;

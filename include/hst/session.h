@@ -47,7 +47,7 @@ class Session {
   Session(const Session&) = delete;
   Session& operator=(const Session&) = delete;
 
-  // --- Handlers. None of the first five runs while the session is frozen or the log cannot commit. ---
+  // --- Handlers. None of the first six runs while the session is frozen or the log cannot commit. ---
 
   // This node now owns the session. It precedes the other handlers.
   virtual void handle_activation(ActivationCause /*cause*/) {}
@@ -55,12 +55,16 @@ class Session {
   // counts as one order. It is not called while written bytes wait for send capacity.
   virtual std::size_t handle_input(ByteView input) = 0;
   // The client has finished its direction, and `unread_input` is an incomplete message or empty. The default
-  // calls finish(), or close() if there is such a message. It runs again after each activation.
+  // calls finish(), or close() if there is such a message. It waits for the unsent entries of a subscription,
+  // and runs again after each activation.
   virtual void handle_end_of_input(ByteView unread_input);
   virtual void handle_timer(std::uint64_t /*timer_key*/) {}
   // Follows request_writable(), once get_send_capacity() is not zero, on whichever node then owns the
   // session.
   virtual void handle_writable() {}
+  // Follows subscribe(), once for each entry of the account's Mailbox, in order, while get_send_capacity() is
+  // not zero. The terminal acknowledges the entry by acknowledging what this call writes.
+  virtual void handle_mailbox_entry(const MailboxEntry& entry) { write(entry.data); }
   // Returns written bytes that no node will send. The default logs an error.
   virtual void handle_undelivered_output(ByteView output);
   // The last call on an activated session: it has moved, or its connection has ended. If no node continues
@@ -92,6 +96,11 @@ class Session {
   void resume_input();
   // Inside handle_input(): the log and the feed get `record`, which may be empty, instead of the message.
   void replace_record(ByteView record);
+  // Inside one of the first six handlers: this session reads the account's Mailbox as `subscriber`, on
+  // whichever node, and the subscriber's earlier session ends as by Account::end_session(). It starts at
+  // `next_number`, or else at the subscriber's first unacknowledged entry. Returns false and changes nothing
+  // if the mailbox has no such subscriber, has released that entry, or has yet to get the one before it.
+  [[nodiscard]] bool subscribe(std::string_view subscriber, std::optional<std::uint64_t> next_number = {});
   // Needed only after code outside the handlers has changed the state and has called nothing else.
   void mark_state_changed();
 
@@ -99,7 +108,7 @@ class Session {
   ConnectionId get_connection_id() const;
   const std::string& get_account() const;
   // With ApplicationProtocol::has_accounts: the object that the Application has made for get_account(). The
-  // first five handlers always have it. Keep no reference, because the account can leave and return.
+  // first six handlers always have it. Keep no reference, because the account can leave and return.
   template <std::derived_from<Account> AccountType>
   AccountType& get_account_state() const {
     return static_cast<AccountType&>(expose_account());

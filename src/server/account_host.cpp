@@ -25,7 +25,7 @@ constexpr StreamOffset kUnknownInputOffset{UINT64_MAX};
 constexpr std::size_t kMinAccountChangesSize = 512;
 
 // A checkpoint and a change are both a sequence of items.
-enum class AccountItem : std::uint8_t { kApplicationState, kApplicationChange, kSession };
+enum class AccountItem : std::uint8_t { kApplicationState, kApplicationChange, kSession, kMailbox };
 
 void write_session_item(Bytes& output, const SessionProgress& progress) {
   StateWriter(output).write_fields(AccountItem::kSession, progress.connection, progress.input_offset,
@@ -47,6 +47,7 @@ struct DecodedAccount {
   std::optional<ByteView> application_state;
   std::vector<ByteView> application_changes;
   std::vector<SessionProgress> sessions;
+  std::vector<ByteView> mailbox_changes;
 };
 
 void read_account_items(ByteView input, DecodedAccount& decoded) {
@@ -59,6 +60,8 @@ void read_account_items(ByteView input, DecodedAccount& decoded) {
     } else if (item == AccountItem::kSession) {
       SessionProgress& progress = decoded.sessions.emplace_back();
       reader.read_fields(progress.connection, progress.input_offset, progress.is_final);
+    } else if (item == AccountItem::kMailbox) {
+      decoded.mailbox_changes.push_back(reader.read_field<ByteView>());
     } else {
       throw_invalid_input("the account's state has the unknown item type {}", static_cast<int>(item));
     }
@@ -98,6 +101,7 @@ void AccountHost::restore_account(const AccountAcquired& acquired) {
                                       has_departed ? TimePoint::min() : compute_return_deadline()};
     has_departed = is_departure_item(progress);
   }
+  restore_mailbox(decoded.mailbox_changes);
   checkpoint_size_ = acquired.checkpoint.size();
   // A change in another version than its checkpoint's could not be applied.
   state_version_ = context_.application.get_protocol().state_version;
@@ -109,7 +113,9 @@ void AccountHost::replace_account() {
   const Bytes state = account_->save_state();
   // The changes of handle_deactivation() are discarded.
   std::map<ConnectionId, SessionEntry> sessions = sessions_;
+  const Bytes mailbox = mailbox_ ? mailbox_->encode_checkpoint() : Bytes{};
   destroy_account();
+  if (!mailbox.empty()) restore_mailbox(std::array{ByteView{mailbox}});
   sessions_ = std::move(sessions);
   change_.clear();
   activate_account(make_account(context_.application, name_, {.application_state = state}, state_version_));
@@ -136,6 +142,21 @@ bool AccountHost::try_roll_back() {
   return true;
 }
 
+void AccountHost::restore_mailbox(std::span<const ByteView> changes) {
+  for (const ByteView change : changes) get_mailbox().apply_change(change);
+  if (mailbox_) mailbox_->queue_sessions();
+}
+
+MailboxHost& AccountHost::get_mailbox() {
+  if (!mailbox_) mailbox_ = std::make_unique<MailboxHost>(context_, *this);
+  return *mailbox_;
+}
+
+void AccountHost::add_mailbox_change(ByteView change) {
+  if (running_session_ == nullptr && change_.empty()) context_.accounts.queue_record(name_);
+  StateWriter(change_).write_fields(AccountItem::kMailbox, change);
+}
+
 void AccountHost::activate_account(std::unique_ptr<Account> account) {
   if (!account) throw_invalid_input("create_account() or restore_account() returned null");
   is_incremental_ = dynamic_cast<IncrementalAccount*>(account.get()) != nullptr;
@@ -153,6 +174,7 @@ void AccountHost::destroy_account() {
     log_warning("account handler failed", {{"account", name_}, {"reason", describe_current_exception()}});
   }
   account_.reset();
+  mailbox_.reset();
   for (Account::OutcomeCallback& callback : std::exchange(outcome_callbacks_, {}))
     context_.accounts.get_change_watcher().report_void_changes(std::move(callback));
 }
@@ -178,10 +200,11 @@ bool AccountHost::add_session(const SessionHost& session) {
 }
 
 void AccountHost::handle_session_end(ConnectionId connection, CloseCause cause) {
-  const auto entry = sessions_.find(connection);
-  if (entry == sessions_.end() || !may_return(connection)) return;
   const bool is_closed = cause == CloseCause::kCompleted || cause == CloseCause::kClosedLocally ||
                          cause == CloseCause::kClosedByPeer;
+  if (is_closed && mailbox_) mailbox_->detach_connection(connection);
+  const auto entry = sessions_.find(connection);
+  if (entry == sessions_.end() || !may_return(connection)) return;
   if (is_closed) {
     write_departure_item(change_, connection);
     update_session(SessionProgress{entry->second.progress});
@@ -211,7 +234,7 @@ void AccountHost::update_session(const SessionProgress& progress) {
 
 // An exception discards the turn's changes, so the earlier ones are recorded first.
 void AccountHost::start_turn(const SessionHost& session) {
-  if (is_changed_) record_changes();
+  if (is_changed_ || !change_.empty()) record_changes();
   running_session_ = &session;
 }
 
@@ -250,6 +273,7 @@ void AccountHost::write_changes() {
 
 Bytes AccountHost::encode_checkpoint() {
   Bytes checkpoint = encode_state(AccountItem::kApplicationState, account_->save_state());
+  if (mailbox_) StateWriter(checkpoint).write_fields(AccountItem::kMailbox, mailbox_->encode_checkpoint());
   remove_old_sessions();
   for (const SessionProgress& progress : list_entries()) {
     if (!progress.is_final && !may_return(progress.connection))
@@ -310,7 +334,7 @@ std::vector<SessionProgress> AccountHost::list_entries() const {
 }
 
 std::optional<StreamOffset> AccountHost::end_session(ConnectionId connection) {
-  if (running_session_ != nullptr && running_session_->connection_id == connection)
+  if (is_running(connection))
     throw_invalid_input("end_session() was called for the connection whose handler is running");
   const auto entry = sessions_.find(connection);
   // An unlisted connection may be a logon that waits for the account on another node.
@@ -332,6 +356,8 @@ const std::string& Account::get_name() const { return get_host().get_name(); }
 void Account::mark_state_changed() { get_host().mark_changed(); }
 
 void Account::request_outcome(OutcomeCallback callback) { get_host().request_outcome(std::move(callback)); }
+
+Mailbox& Account::get_mailbox() { return get_host().get_mailbox(); }
 
 std::vector<SessionProgress> Account::list_sessions() const { return get_host().list_sessions(); }
 

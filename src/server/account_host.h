@@ -5,6 +5,7 @@
 #include "hst/account.h"
 #include "hst/account_store.h"
 #include "server/context.h"
+#include "server/mailbox_host.h"
 
 namespace hst::server {
 
@@ -41,6 +42,16 @@ class AccountHost {
   void record_changes();
   void record_turn(const SessionHost& session, std::size_t input_size);
 
+  bool is_running(ConnectionId connection) const {
+    return running_session_ != nullptr && running_session_->connection_id == connection;
+  }
+
+  // Null until the account has used its mailbox.
+  MailboxHost* find_mailbox() const { return mailbox_.get(); }
+  MailboxHost& get_mailbox();
+  // Unlike add_change(), it does not cause a call of Account::save_state().
+  void add_mailbox_change(ByteView change);
+
   // For Account.
   void mark_changed();
   void add_change(ByteView change);
@@ -56,6 +67,7 @@ class AccountHost {
     TimePoint return_deadline = kNever;
   };
 
+  void restore_mailbox(std::span<const ByteView> changes);
   void activate_account(std::unique_ptr<Account> account);
   void write_changes();
   std::vector<SessionProgress> list_entries() const;
@@ -69,6 +81,7 @@ class AccountHost {
   const std::string name_;
   const Epoch epoch_;
   std::unique_ptr<Account> account_;
+  std::unique_ptr<MailboxHost> mailbox_;
   std::map<ConnectionId, SessionEntry> sessions_;
   const SessionHost* running_session_ = nullptr;
   std::uint32_t state_version_ = 0;

@@ -200,6 +200,7 @@ void EventRouter::handle_outcome(SessionHost& host, const HandoffFinished& finis
 
 void EventRouter::handle_close(SessionHost& host, const Closed& closed) const {
   log_connection_end(host, closed);
+  if (MailboxHost* mailbox = host.find_mailbox()) mailbox->acknowledge_output(host, closed.saved_offset);
   remove_host(host, {.cause = closed.cause, .unsaved_size = host.get_unsaved_size(closed.saved_offset)},
               closed.reason_code);
 }

@@ -105,7 +105,7 @@ std::size_t InputDispatcher::dispatch_message(SessionHost& host, ByteView input)
 void InputDispatcher::handle_exhausted_input(SessionHost& host, ByteView unread_input) const {
   if (unread_input.size() >= context_.endpoint_config.receive_buffer_size) {
     host.session->close({ReasonCode::kProtocolViolation, "the order size exceeds receive_buffer_size"});
-  } else if (context_.endpoint.is_peer_finished(host.handle) &&
+  } else if (context_.endpoint.is_peer_finished(host.handle) && !host.has_unsent_entries() &&
              !std::exchange(host.flags.is_input_ended, true)) {
     host.session->handle_end_of_input(unread_input);
   }

@@ -25,6 +25,15 @@ bool has_output_capacity(const SessionHost& host, std::size_t size) {
 
 }  // namespace
 
+server::MailboxHost* SessionHost::find_mailbox() const {
+  return account == nullptr ? nullptr : account->find_mailbox();
+}
+
+bool SessionHost::has_unsent_entries() const {
+  const MailboxHost* mailbox = find_mailbox();
+  return mailbox != nullptr && mailbox->has_unsent_entries(*this);
+}
+
 void Session::handle_end_of_input(ByteView unread_input) {
   if (unread_input.empty()) return finish();
   close({ReasonCode::kProtocolViolation, "the stream ends inside an order"});
@@ -86,6 +95,12 @@ void Session::resume_input() {
 }
 
 void Session::replace_record(ByteView record) { get_host().runner->replace_record(*host_, record); }
+
+bool Session::subscribe(std::string_view subscriber, std::optional<std::uint64_t> next_number) {
+  if (!has_account_state() || !host_->account->is_running(get_connection_id()))
+    throw_invalid_input("subscribe() needs ApplicationProtocol::has_accounts, and a turn of the session");
+  return host_->account->get_mailbox().subscribe(*host_, subscriber, next_number);
+}
 
 void Session::mark_state_changed() { get_host().runner->mark_changed(*host_); }
 

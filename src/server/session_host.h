@@ -13,6 +13,7 @@
 namespace hst::server {
 
 class AccountHost;
+class MailboxHost;
 class MoveOperation;
 class SessionRunner;
 
@@ -58,6 +59,9 @@ class SessionHost {
     return written_offset.get_value() - std::min(saved_offset, written_offset).get_value() +
            state.output.get_size();
   }
+  // Null unless this node has the session's account, and that has used its mailbox.
+  MailboxHost* find_mailbox() const;
+  bool has_unsent_entries() const;
   void attach_session(SessionRunner& session_runner) {
     runner = &session_runner;
     session->host_ = this;

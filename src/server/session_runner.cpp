@@ -215,10 +215,18 @@ SessionRunner::End SessionRunner::run_handlers(SessionHost& host, std::uint64_t 
     mark_changed(host);
     host.session->handle_writable();
   }
+  const auto deliver_entries = [&] {
+    return host.find_mailbox() != nullptr && host.find_mailbox()->deliver_entries(host) > 0;
+  };
+  deliver_entries();
   if (!prepare_next_handler()) return End::kStopped;
   if (is_output_waiting) return End::kTurnLimit;
   mark_changed(host);
-  return dispatcher_.dispatch_messages(host, max_order_count);
+  const End end = dispatcher_.dispatch_messages(host, max_order_count);
+  // handle_end_of_input() has waited for these entries.
+  const bool is_end_due = host.has_unsent_entries() && deliver_entries() && end == End::kNeedsInput &&
+                          context_.endpoint.is_peer_finished(host.handle);
+  return is_end_due ? End::kTurnLimit : end;
 }
 
 // The account may have a part of the failed handler's changes, and is known only as it was before the turn.
@@ -334,14 +342,15 @@ void SessionRunner::continue_close(SessionHost& host) {
 // If output is queued, the Endpoint's Writable event starts the next turn.
 void SessionRunner::schedule_next_turn(SessionHost& host, End end) {
   const bool has_output = !host.state.output.is_empty();
-  host.flags.needs_input = end == End::kNeedsInput && !has_output && !host.state.needs_writable;
+  const bool needs_capacity = host.state.needs_writable || host.has_unsent_entries();
+  host.flags.needs_input = end == End::kNeedsInput && !has_output && !needs_capacity;
   if (end == End::kOrderLimit) {
     if (!std::exchange(host.flags.is_throttled, true)) throttled_.push_back(host.handle);
     schedule_throttled_turns();
   }
-  if (!has_output && (end == End::kTurnLimit || (host.state.needs_writable && get_send_capacity(host) > 0))) {
+  if (!has_output && (end == End::kTurnLimit || (needs_capacity && get_send_capacity(host) > 0))) {
     queue_runnable(host);
-  } else if (host.state.needs_writable) {
+  } else if (needs_capacity) {
     context_.endpoint.request_writable(host.handle);
   }
   if (const TimePoint deadline = host.state.timers.get_next_deadline(); deadline < host.timer.deadline) {

@@ -84,10 +84,12 @@ class CreditApplication final : public Application {
 
 class AccountTest : public ServerFixture {
  protected:
-  AccountTest() {
+  AccountTest()
+      : AccountTest([](ApplicationProbe& probe) { return std::make_unique<CreditApplication>(probe); }) {}
+  explicit AccountTest(decltype(make_application_) make_application) {
     is_replicated_ = true;
     connect_options_.failover_timeout = 200ms;
-    make_application_ = [](ApplicationProbe& probe) { return std::make_unique<CreditApplication>(probe); };
+    make_application_ = std::move(make_application);
     start_cluster(3);
     run_for(2s);
     account_ = choose_account(0);
