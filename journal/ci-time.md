@@ -109,3 +109,7 @@ We also ran `faults_test` as four shards of eight cores each. They passed beside
 ## Sanitizer sweeps on five cores
 
 A whole run took 41 minutes, of which the sanitizers' tests had 23. A sweep gave each process 100 seeds, so 500 seeds used five cores. A batch now has at most an eighth of a job's share, and the sweeps run beside the tests.
+
+## The sanitizers beside the builds
+
+The sanitizers' tests had a stage of their own, whose last two minutes used one or two cores. Nearly all of them run in virtual time, so they now follow their build, beside the lint and the fuzzers.

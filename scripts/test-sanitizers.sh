@@ -1,5 +1,5 @@
 #!/usr/bin/env bash
-# Usage: test-sanitizers.sh [--all | --build-only]
+# Usage: test-sanitizers.sh [--all]
 # Runs the libraries' tests, the simulator and two clusters of the hst program under AddressSanitizer, with its
 # leak check, and UndefinedBehaviorSanitizer, and the threaded code under ThreadSanitizer. --all adds the other
 # tests of the hst program.
@@ -12,8 +12,8 @@ tsan_tests=(crypto io journal storage)
 if [[ $* == --all ]]; then
   asan_tests+=(cli cluster connect ctl directory history node proxy report runner scenario support terminals venue)
   tsan_tests+=(connect directory node runner support)
-elif [[ -n $* && $* != --build-only ]]; then
-  echo "usage: $0 [--all | --build-only]" >&2
+elif [[ -n $* ]]; then
+  echo "usage: $0 [--all]" >&2
   exit 2
 else
   export GTEST_FILTER='-PerformanceTest.*' # They take minutes under a sanitizer.
@@ -35,7 +35,6 @@ run_tests() {
 scripts/install-packages.sh build test fuzz
 build_targets asan "${asan_tests[@]/%/_test}" hst_sim hst_program
 build_targets tsan "${tsan_tests[@]/%/_test}"
-[[ $* != --build-only ]] || exit 0
 
 # A test may ignore the exit status of a node that it stops, so every report goes to a file and fails the script.
 report_directory=$PWD/build/sanitizer-reports
@@ -53,8 +52,6 @@ run_sweeps() {
   for suite in controller edges spans; do run_sweep "$suite" 100; done
 }
 
-PATH=$PWD/build/asan:$PATH python3 -B -m tests.system.regression \
-  test_nodes_keep_no_descriptor_of_finished_requests test_upgrade_keeps_stored_accounts_session_events_and_cursor
 job_ids=()
 run_tests asan "${asan_tests[@]}" &
 job_ids+=($!)
@@ -64,5 +61,8 @@ run_sweeps &
 job_ids+=($!)
 failure_count=0
 for job_id in "${job_ids[@]}"; do wait "$job_id" || ((++failure_count)); done
+# These have timeouts, so they follow the load.
+PATH=$PWD/build/asan:$PATH python3 -B -m tests.system.regression \
+  test_nodes_keep_no_descriptor_of_finished_requests test_upgrade_keeps_stored_accounts_session_events_and_cursor
 ((failure_count == 0))
 [[ -z $(ls "$report_directory") ]]
