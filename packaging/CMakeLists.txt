@@ -40,7 +40,7 @@ install(TARGETS hst_program)
 install(FILES hst-controller@.service hst-edge@.service hst-node@.service DESTINATION lib/systemd/system)
 install(FILES sysusers.conf DESTINATION lib/sysusers.d RENAME hst.conf)
 install(FILES cluster.toml DESTINATION ${CMAKE_INSTALL_DATADIR}/hst)
-install(DIRECTORY ../scenarios DESTINATION ${CMAKE_INSTALL_DATADIR}/hst)
+install(DIRECTORY ../scenarios monitoring DESTINATION ${CMAKE_INSTALL_DATADIR}/hst)
 
 set(CPACK_GENERATOR DEB)
 set(CPACK_STRIP_FILES ON)

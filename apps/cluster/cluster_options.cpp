@@ -87,9 +87,10 @@ bool is_on_default_host(const ClusterConfig& cluster) {
   return cluster.nodes.front().control_address.ip == parse_address("127.0.0.1:0").ip;
 }
 
+constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
+
 // Added nodes usually get the next higher ports, so the controller takes a lower one.
 std::uint16_t choose_controller_port(const ClusterConfig& cluster, PortReservation& ports) {
-  constexpr std::uint16_t kFirstUnprivilegedPort = 1024;
   if (is_on_default_host(cluster)) return ports.reserve_address().port;
   std::set<std::uint16_t> used_ports;
   for (const ClusterNode& node : cluster.nodes) {
@@ -115,9 +116,7 @@ std::vector<ClusterNode> select_nodes_on_distinct_hosts(const std::vector<Cluste
   std::vector<ClusterNode> selected_nodes;
   std::set<std::string> hosts;
   for (const ClusterNode& node : nodes) {
-    if (hosts.size() < max_count &&
-        hosts.insert(remove_port(node.format_address(AddressKind::kControl))).second)
-      selected_nodes.push_back(node);
+    if (hosts.size() < max_count && hosts.insert(node.format_host()).second) selected_nodes.push_back(node);
   }
   return selected_nodes;
 }
@@ -131,6 +130,13 @@ ClusterConfig add_controllers(ClusterConfig cluster, const std::vector<ClusterNo
     for (const AddressKind kind : {AddressKind::kControl, AddressKind::kListen})
       controller.set_named_address(kind,
                                    {fmt::format("{}:{}", remove_port(neighbor.format_address(kind)), port)});
+    // Its etcd member has the TCP port with the number of its UDP port.
+    constexpr int kMetricsPortDistance = 1000;
+    const int distance = kMetricsPortDistance + static_cast<int>(cluster.controllers.size());
+    const int metrics_port = is_on_default_host(cluster)                 ? ports.reserve_address().port
+                             : port - distance >= kFirstUnprivilegedPort ? port - distance
+                                                                         : port + 2 * distance;
+    controller.metrics_address = parse_address(fmt::format("127.0.0.1:{}", metrics_port));
     // The default may be read-only, as under systemd.
     if (neighbor.log_directory.filename() == neighbor.name && !is_below_cluster_file(cluster, neighbor))
       controller.log_directory = neighbor.log_directory.parent_path() / controller.name;

@@ -13,11 +13,13 @@ std::function<int()> bind_method(const std::shared_ptr<CtlOptions>& options, int
 std::vector<Command> make_membership_commands(const std::shared_ptr<CtlOptions>& options) {
   return {
       {.name = "recover",
-       .summary = "Seal the logs of a failed node whose log group has lost its quorum",
+       .summary = "Seal the logs whose groups have lost their quorum, for one node or a lost failure domain",
        .details = "Use it only if the unreachable members are lost for good and no reachable one runs on an "
                   "old disk.\n"
                   "Otherwise a final offset can be too low, and an order can be placed twice.",
-       .options = {{"NODE", &options->node, "The logs' owner", Presence::kRequired},
+       .options = {{"NODE", &options->node, "The logs' owner"},
+                   {"--lost-domain", &options->lost_domain,
+                    "Instead: remove this failure domain's nodes, and recover every log that needs them"},
                    {"--timeout", &options->policy.timeout, "How long to wait for the seals"}},
        .run = bind_method(options, &CtlSession::recover_logs)},
       {.name = "publish",
@@ -35,6 +37,28 @@ std::vector<Command> make_membership_commands(const std::shared_ptr<CtlOptions>&
   };
 }
 
+Command make_rollout_command(const std::shared_ptr<CtlOptions>& options) {
+  return {
+      .name = "rollout",
+      .summary = "Restart the nodes with your command, one failure domain at a time",
+      .details =
+          "Each step drains its nodes, runs the command once for each, undrains them, and waits until every "
+          "log has\n"
+          "all its copies. The first error ends it. The command runs in sh, with HST_NODE, HST_HOST "
+          "and\nHST_FAILURE_DOMAIN in its environment.\n\n"
+          "Example:\n  hst ctl --cluster cluster.toml rollout --command 'ssh \"$HST_HOST\" systemctl restart "
+          "\"hst-node@$HST_NODE\"'",
+      .options = {{"--command", &options->rollout.command, "Shell command that restarts one node"},
+                  {"--nodes", &options->node_ranges, "Nodes to restart (default: all)"},
+                  {"--max-nodes", &options->rollout.max_node_count,
+                   "Most nodes in one step (default: a whole failure domain)"},
+                  {"--rate", &options->policy.rate, "Connections to move per second; 0 is the default pace"},
+                  {"--timeout", &options->rollout.timeout,
+                   "Limit for the commands of a step, and for each wait"},
+                  {"--dry-run", &options->is_dry_run, "Show the steps, and change nothing"}},
+      .run = bind_method(options, &CtlSession::roll_out_restarts)};
+}
+
 std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options) {
   const CommandOption nodes{"NODE", &options->node_ranges, "Node names or ranges such as 'gateway-[0-29]'",
                             Presence::kRequired};
@@ -50,8 +74,13 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
       {"--certificate", &options->certificate_path, "A node's, operator's or terminal's PEM certificate"}};
   std::vector<Command> commands{
       {.name = "status",
-       .summary = "Show each node's state, connections, load and log group",
+       .summary = "Show each node's state, load, order latency, version and log group",
        .run = bind_method(options, &CtlSession::show_status)},
+      {.name = "sessions",
+       .summary = "List the connections of nodes",
+       .options = {{"--node", &options->node_ranges, nodes.help, Presence::kRequired},
+                   {"--account-prefix", &options->account_prefix, "Only the accounts that start with it"}},
+       .run = bind_method(options, &CtlSession::list_sessions)},
       {.name = "locate",
        .summary = "Show an account's placement, connections and recent handoffs",
        .options = {account},
@@ -116,6 +145,7 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
                     Presence::kRequired}},
        .run = bind_method(options, &CtlSession::call_application)},
   };
+  commands.push_back(make_rollout_command(options));
   std::ranges::move(make_membership_commands(options), std::back_inserter(commands));
   return commands;
 }

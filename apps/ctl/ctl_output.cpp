@@ -1,6 +1,6 @@
 #include "apps/ctl/ctl_output.h"
 
-#include <fmt/core.h>
+#include <fmt/format.h>
 
 #include <nlohmann/json.hpp>
 
@@ -36,6 +36,60 @@ struct Output {
 };
 
 std::string format_id(auto id) { return fmt::format("{:016x}", id.get_value()); }
+
+std::pair<Json, std::string> describe_connection(const std::string& name,
+                                                 const LocatedConnection& connection) {
+  const auto& [id, epoch, address, rtt, loss_rate] = connection;
+  return {{{"node", name},
+           {"connection_id", format_id(id)},
+           {"epoch", epoch.get_value()},
+           {"client_address", address},
+           {"rtt_ms", to_milliseconds(rtt)},
+           {"loss_rate", loss_rate}},
+          fmt::format("node={} connection={} epoch={} client={} rtt={:.1f}ms loss={:.1f}%", name,
+                      format_id(id), epoch.get_value(), address, to_milliseconds(rtt), 100 * loss_rate)};
+}
+
+// Scripts read the columns by position, so a new one goes last.
+void add_nodes(Output& output, const Directory& placement, const OperationResult& result) {
+  constexpr const char* kRowFormat = "{:<15} {:<11} {:>8} {:>11} {:>9}  {:<21} {:>4} {:>9} {:>8}  {}";
+  output.text += fmt::format(kRowFormat, "NAME", "STATE", "PID", "CONNECTIONS", "ORDERS/S", "ADDRESS", "CPU",
+                             "MEAN", "P99", "VERSION\n");
+  for (const ClusterNode& node : placement.get_state().members) {
+    const NodeStatus status = get_node_status(result, node.name);
+    const bool is_reachable = status.state != NodeState::kUnreachable;
+    const bool has_orders = status.p99_order_latency > Duration{};
+    const auto to_value = [](bool is_known, const auto& value) { return is_known ? Json(value) : Json(); };
+    const auto to_cell = [](bool is_known, const char* format, const auto& value) {
+      return is_known ? fmt::format(fmt::runtime(format), value) : "-";
+    };
+    const std::string address = to_string(node.control_address);
+    const bool is_ejected = is_reachable && placement.has_drain_mark(make_ejection_mark(node.name));
+    const std::string_view state = is_ejected ? "ejected" : to_string(status.state);
+    const double mean_ms = to_milliseconds(status.mean_order_latency);
+    const double p99_ms = to_milliseconds(status.p99_order_latency);
+    output.add_row(
+        "nodes",
+        {{"name", node.name},
+         {"pid", to_value(is_reachable, status.pid)},
+         {"state", state},
+         {"connection_count", status.connection_count},
+         {"order_rate", status.order_rate},
+         {"role", to_string(node.role)},
+         {"address", address},
+         {"failure_domain", node.get_failure_domain()},
+         {"cpu_load", to_value(is_reachable, status.cpu_load)},
+         {"mean_order_latency_ms", to_value(has_orders, mean_ms)},
+         {"p99_order_latency_ms", to_value(has_orders, p99_ms)},
+         {"version", to_value(is_reachable, status.program_version)}},
+        fmt::format(kRowFormat, node.name, state, to_cell(is_reachable, "{}", status.pid),
+                    to_cell(is_reachable, "{}", status.connection_count),
+                    to_cell(is_reachable, "{:.0f}", status.order_rate), address,
+                    to_cell(is_reachable, "{:.0f}%", 100 * status.cpu_load),
+                    to_cell(has_orders, "{:.2f}ms", mean_ms), to_cell(has_orders, "{:g}ms", p99_ms),
+                    to_cell(is_reachable, "{}", status.program_version)));
+  }
+}
 
 void add_attempt(Output& output, const std::string& name, const PastAttempt& attempt) {
   const double wait_ms = to_milliseconds(attempt.wait_duration);
@@ -176,34 +230,47 @@ NodeStatus get_node_status(const OperationResult& result, const std::string& nam
                                        : std::get<NodeStatus>(reply->second);
 }
 
-void print_status(OutputFormat format, const Directory& placement, const OperationResult& result) {
-  constexpr const char* kRowFormat = "{:<15} {:<11} {:>8} {:>11} {:>9}  {}";
-  Output output{.text =
-                    fmt::format(kRowFormat, "NAME", "STATE", "PID", "CONNECTIONS", "ORDERS/S", "ADDRESS\n")};
-  for (const ClusterNode& node : placement.get_state().members) {
-    const NodeStatus status = get_node_status(result, node.name);
-    const bool is_reachable = status.state != NodeState::kUnreachable;
-    const auto to_value = [&](auto number) { return is_reachable ? Json(number) : Json(); };
-    const auto to_cell = [&](auto number) {
-      return is_reachable ? std::to_string(std::llround(number)) : "-";
-    };
-    const std::string address = to_string(node.control_address);
-    const bool is_ejected = is_reachable && placement.has_drain_mark(make_ejection_mark(node.name));
-    const std::string_view state = is_ejected ? "ejected" : to_string(status.state);
-    output.add_row("nodes",
-                   {{"name", node.name},
-                    {"pid", to_value(status.pid)},
-                    {"state", state},
-                    {"connection_count", status.connection_count},
-                    {"order_rate", status.order_rate},
-                    {"role", to_string(node.role)},
-                    {"address", address}},
-                   fmt::format(kRowFormat, node.name, state, to_cell(status.pid),
-                               to_cell(status.connection_count), to_cell(status.order_rate), address));
-  }
+void print_status(OutputFormat format, const Directory& placement, const std::string& controller_name,
+                  const OperationResult& result) {
+  Output output;
+  add_nodes(output, placement, result);
+  output.json["controller"] = controller_name.empty() ? Json() : Json(controller_name);
+  output.text += fmt::format("active controller: {}\n", controller_name.empty() ? "none" : controller_name);
   add_replication_status(output, result);
   add_consumers(output, result);
   output.add_failures(result);
+  output.print_as(format);
+}
+
+void print_sessions(OutputFormat format, const std::map<std::string, std::vector<ListedSession>>& sessions,
+                    const OperationResult& result) {
+  Output output{.json = {{"sessions", Json::array()}}};
+  for (const auto& [name, node_sessions] : sessions) {
+    for (const ListedSession& session : node_sessions) {
+      auto [row, line] = describe_connection(name, session.connection);
+      row.update({{"account", session.account},
+                  {"order_rate", session.order_rate},
+                  {"unsaved_bytes", session.unsaved_size},
+                  {"is_resumable", session.is_resumable},
+                  {"age_s", to_seconds(session.age)}});
+      output.add_row(
+          "sessions", std::move(row),
+          fmt::format("account={:?} {} order_rate={:.0f} unsaved_bytes={} resumable={} age={:.0f}s",
+                      session.account, line, session.order_rate, session.unsaved_size, session.is_resumable,
+                      to_seconds(session.age)));
+    }
+  }
+  output.add_failures(result);
+  output.print_as(format);
+}
+
+void print_rollout(OutputFormat format, const std::vector<RolloutStep>& steps, bool is_dry_run) {
+  Output output{.json = {{"dry_run", is_dry_run}, {"steps", Json::array()}}};
+  for (const auto& [domain, nodes] : steps) {
+    output.add_row("steps", {{"failure_domain", domain}, {"nodes", nodes}},
+                   fmt::format("{} {} in {:?}", is_dry_run ? "would restart" : "restarted",
+                               fmt::join(nodes, ","), domain));
+  }
   output.print_as(format);
 }
 
@@ -230,17 +297,9 @@ void print_location(OutputFormat format, const Directory& placement, const std::
       output.json["state_owner"] = name;
       output.text += fmt::format("state_owner={}\n", name);
     }
-    for (const auto& [id, epoch, address, rtt, loss_rate] : location.connections) {
-      output.add_row(
-          "connections",
-          {{"node", name},
-           {"connection_id", format_id(id)},
-           {"epoch", epoch.get_value()},
-           {"client_address", address},
-           {"rtt_ms", to_milliseconds(rtt)},
-           {"loss_rate", loss_rate}},
-          fmt::format("node={} connection={} epoch={} client={} rtt={:.1f}ms loss={:.1f}%", name,
-                      format_id(id), epoch.get_value(), address, to_milliseconds(rtt), 100 * loss_rate));
+    for (const LocatedConnection& connection : location.connections) {
+      auto [row, line] = describe_connection(name, connection);
+      output.add_row("connections", std::move(row), line);
     }
     for (const PastAttempt& attempt : location.attempts)
       attempts_by_age.insert({attempt.age, {name, attempt}});

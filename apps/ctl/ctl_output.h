@@ -2,6 +2,7 @@
 #pragma once
 
 #include "apps/ctl/load_leveling.h"
+#include "apps/ctl/rollout_plan.h"
 #include "hst/cluster_controller.h"
 
 namespace hst {
@@ -11,7 +12,13 @@ enum class OutputFormat : std::uint8_t { kText, kJson };
 // The reply of node `name`, or the state kUnreachable.
 NodeStatus get_node_status(const OperationResult& result, const std::string& name);
 
-void print_status(OutputFormat format, const Directory& placement, const OperationResult& result);
+// `controller_name` is empty if none is active.
+void print_status(OutputFormat format, const Directory& placement, const std::string& controller_name,
+                  const OperationResult& result);
+// `sessions` is by node name. `result` has the failures.
+void print_sessions(OutputFormat format, const std::map<std::string, std::vector<ListedSession>>& sessions,
+                    const OperationResult& result);
+void print_rollout(OutputFormat format, const std::vector<RolloutStep>& steps, bool is_dry_run);
 void print_location(OutputFormat format, const Directory& placement, const std::string& account,
                     const OperationResult& result);
 // `plan` lists the overrides that load leveling chose.

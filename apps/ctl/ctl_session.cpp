@@ -3,8 +3,8 @@
 #include <fmt/format.h>
 
 #include <algorithm>
-#include <set>
 
+#include "apps/ctl/recovery.h"
 #include "hst/cluster_credentials.h"
 #include "hst/server.h"
 #include "hst/token.h"
@@ -24,10 +24,9 @@ constexpr const char* kNoReplyProblem = "no node replied; check that the cluster
 }  // namespace
 
 CtlSession::CtlSession(CtlOptions options)
-    : options_(std::move(options)),
-      format_(options_.is_json ? OutputFormat::kJson : OutputFormat::kText),
-      cluster_(load_cluster_file(options_.cluster_path)),
-      controller_(loop_, cluster_, options_.reply_timeout, options_.account) {
+    : BlockingClient(load_cluster_file(options.cluster_path), options.reply_timeout, options.account),
+      options_(std::move(options)),
+      format_(options_.is_json ? OutputFormat::kJson : OutputFormat::kText) {
   options_.policy.targets = expand_node_ranges(options_.policy.targets);
   check_move_policy(options_.policy);
   if (options_.load_tolerance < 0) throw_invalid_input("--tolerance must not be negative");
@@ -36,9 +35,30 @@ CtlSession::CtlSession(CtlOptions options)
 
 int CtlSession::show_status() {
   try_read_directory();
-  const OperationResult result = query_nodes(controller_.get_node_names(), StatusRequest{});
-  print_status(format_, controller_.get_directory(), result);
+  const OperationResult result = query_statuses();
+  print_status(format_, controller_.get_directory(), controller_.get_controller_name(), result);
   return finish_command(result.replies.empty() ? kNoReplyProblem : "");
+}
+
+int CtlSession::list_sessions() {
+  try_read_directory();
+  const NodeNames nodes = expand_node_ranges(options_.node_ranges);
+  controller_.check_nodes(nodes);
+  std::map<std::string, std::vector<ListedSession>> sessions;
+  OperationResult failed_pages;
+  for (const std::string& name : nodes) {
+    SessionsRequest request{.account_prefix = options_.account_prefix};
+    do {
+      OperationResult result = query_nodes({name}, request);
+      failed_pages.failures.merge(result.failures);
+      if (result.replies.empty()) break;
+      SessionPage& page = std::get<SessionPage>(result.replies.at(name));
+      std::ranges::move(page.sessions, std::back_inserter(sessions[name]));
+      request.first_index = page.next_index;
+    } while (request.first_index != 0);
+  }
+  print_sessions(format_, sessions, failed_pages);
+  return finish_command(failed_pages.failures.empty() ? "" : "the list is incomplete");
 }
 
 int CtlSession::locate_account() {
@@ -222,92 +242,24 @@ int CtlSession::call_application() {
 }
 
 int CtlSession::recover_logs() {
-  try_read_directory();
-  // A node that is cut off regards running members as lost, and would seal its own copy without them.
-  RecoverRequest request{options_.node};
-  std::set<Incarnation> orphaned_logs;
-  ReplicationStatus owner;
-  for (const auto& [name, reply] : query_nodes(controller_.get_node_names(), StatusRequest{}).replies) {
-    const ReplicationStatus& status = std::get<NodeStatus>(reply).replication;
-    if (!status.disk_failure) request.running_nodes.push_back(name);
-    if (name == options_.node) owner = status;
-    for (const OrphanedLogStatus& orphan : status.orphaned_logs) orphaned_logs.insert(orphan.log);
-  }
-  if (orphaned_logs.contains(owner.log)) {
-    return finish_command(fmt::format(
-        "{} is running, but a member of its log group does not reach it; repair the network or stop the node",
-        options_.node));
-  }
-  // The owner would commit records that a later fence has made void.
-  const StatusRequest log_query{.queried_log = owner.log};
-  for (const auto& [name, reply] : query_nodes(controller_.get_node_names(), log_query).replies) {
-    if (std::get<NodeStatus>(reply).queried_generation <= owner.generation) continue;
-    return finish_command(fmt::format(
-        "{} is running, but {} knows of a later part of its log; repair the network or restart the node",
-        options_.node, name));
-  }
-  const OperationResult result = query_nodes(controller_.get_node_names(), request);
-  if (result.replies.empty())
-    return finish_command(result.failures.begin()->first + ": " + result.failures.begin()->second);
-  std::set<Incarnation> logs;
-  NodeNames members;
-  for (const auto& [name, reply] : result.replies) {
-    const std::vector<Incarnation>& node_logs = std::get<RecoveredLogs>(reply).logs;
-    logs.insert(node_logs.begin(), node_logs.end());
-    if (!node_logs.empty()) members.push_back(name);
-  }
-  if (logs.empty())
-    return finish_command(fmt::format("no reachable node holds an orphaned log of {:?}", options_.node));
-
-  const auto has_unsealed_log = [&](const auto& reply) {
-    return std::ranges::any_of(std::get<NodeStatus>(reply.second).replication.orphaned_logs,
-                               [&](const OrphanedLogStatus& orphan) { return logs.contains(orphan.log); });
-  };
-  for (const TimePoint deadline = read_clock() + options_.policy.timeout; read_clock() < deadline;) {
-    const OperationResult statuses = query_nodes(members, StatusRequest{});
-    if (statuses.failures.empty() && std::ranges::none_of(statuses.replies, has_unsealed_log)) {
-      print_count(format_, "sealed_log_count", logs.size() - logs.count(owner.log));
-      return finish_command();
-    }
-    for (const TimePoint time = read_clock() + kControlProgressInterval; read_clock() < time;)
-      loop_.run_once(time);
-  }
-  return finish_command("the logs were not sealed within the timeout");
+  if (options_.node.empty() == options_.lost_domain.empty())
+    throw_invalid_input("give either NODE or --lost-domain");
+  const Duration timeout = options_.policy.timeout;
+  print_count(format_, "sealed_log_count",
+              options_.node.empty() ? recover_from_lost_domain(*this, options_.lost_domain, timeout)
+                                    : recover_node_logs(*this, options_.node, timeout));
+  return finish_command();
 }
 
-void CtlSession::require_directory() {
-  if (const std::string problem = controller_.read_directory(); !problem.empty())
-    throw Error(ErrorKind::kSystem, problem);
-}
-
-void CtlSession::try_read_directory() {
-  if (const std::string problem = controller_.read_directory(); !problem.empty())
-    log_warning("using the cluster file's nodes, without checking for revoked ones", {{"reason", problem}});
-}
-
-DirectoryResult CtlSession::run_command(const std::function<void(const DirectoryCallback&)>& start_command) {
-  std::optional<DirectoryResult> final_result;
-  start_command([&](const DirectoryResult& result) { final_result = result; });
-  while (!final_result) loop_.run_once(kNever);
-  if (final_result->error.empty()) return *std::move(final_result);
-  controller_.close_connections();
-  throw Error(ErrorKind::kSystem, final_result->error);
-}
-
-DirectoryResult CtlSession::update_directory(const DirectoryChange& change) {
-  return run_command(
-      [&](const DirectoryCallback& callback) { controller_.update_directory(change, callback); });
-}
-
-OperationResult CtlSession::run_operation(const std::function<void(const Callback&)>& start_operation) {
-  std::optional<OperationResult> final_result;
-  start_operation([&](const OperationResult& result) { final_result = result; });
-  while (!final_result) loop_.run_once(kNever);
-  return *std::move(final_result);
-}
-
-OperationResult CtlSession::query_nodes(const NodeNames& nodes, const ControlRequest::Body& request) {
-  return run_operation([&](const Callback& callback) { controller_.send_request(nodes, request, callback); });
+int CtlSession::roll_out_restarts() {
+  RolloutOptions rollout = options_.rollout;
+  rollout.nodes = expand_node_ranges(options_.node_ranges);
+  rollout.policy = options_.policy;
+  if (rollout.command.empty() && !options_.is_dry_run) throw_invalid_input("give --command or --dry-run");
+  const std::vector<RolloutStep> steps = prepare_rollout(*this, rollout);
+  if (!options_.is_dry_run) run_rollout(*this, rollout, steps);
+  print_rollout(format_, steps, options_.is_dry_run);
+  return finish_command();
 }
 
 const std::string& CtlSession::get_account() const {
@@ -343,7 +295,6 @@ int CtlSession::finish_moves(const OperationResult& result, const NodeNames& req
 }
 
 int CtlSession::finish_command(std::string_view problem) {
-  controller_.close_connections();
   if (!problem.empty()) fmt::print(stderr, "hst: {}\n", problem);
   return problem.empty() ? kExitSuccess : kExitFailure;
 }

@@ -1,7 +1,7 @@
 #pragma once
 
 #include "apps/ctl/ctl_output.h"
-#include "hst/cluster_controller.h"
+#include "apps/ctl/rollout.h"
 
 namespace hst {
 
@@ -22,15 +22,19 @@ struct CtlOptions {
   bool is_by_load = false;
   double load_tolerance = 0.1;
   bool should_clear_all = false;
+  std::string account_prefix;
+  std::string lost_domain;
+  RolloutOptions rollout;  // Without its nodes and policy, which are above.
 };
 
 // One invocation of `hst ctl`. Each public method is a subcommand: it blocks, prints the result and returns
 // the exit status.
-class CtlSession {
+class CtlSession : private BlockingClient {
  public:
   explicit CtlSession(CtlOptions options);
 
   int show_status();
+  int list_sessions();
   int locate_account();
   int drain_nodes();
   int undrain_nodes();
@@ -44,22 +48,11 @@ class CtlSession {
   int rebuild_store();
   int call_application();
   int recover_logs();
+  int roll_out_restarts();
 
  private:
-  using Callback = ClusterController::Callback;
-  using DirectoryCallback = ClusterController::DirectoryCallback;
-  using NodeNames = ClusterController::NodeNames;
-
   int set_revocation(bool is_revoked);
   void mark_certificate_users(const PeerIdentity& identity, const DirectoryResult& result);
-  // For the commands that must work while no controller is active.
-  void try_read_directory();
-  // The next three throw Error unless the controller answers, and accepts the command.
-  void require_directory();
-  DirectoryResult run_command(const std::function<void(const DirectoryCallback&)>& start_command);
-  DirectoryResult update_directory(const DirectoryChange& change);
-  OperationResult run_operation(const std::function<void(const Callback&)>& start_operation);
-  OperationResult query_nodes(const NodeNames& nodes, const ControlRequest::Body& request);
   const std::string& get_account() const;
   void show_progress(const OperationResult& result);
   // Succeeds if no connection is unmoved or lost, and none of `required_nodes` failed.
@@ -69,9 +62,6 @@ class CtlSession {
 
   CtlOptions options_;
   OutputFormat format_;
-  ClusterConfig cluster_;
-  EventLoop loop_;
-  ClusterController controller_;
   TimePoint next_progress_time_;
 };
 

@@ -17,6 +17,7 @@ class ControlClient;
 class DirectoryWatcher;
 namespace controller {
 struct Command;
+struct StatusAnswer;
 }  // namespace controller
 
 inline constexpr Duration kDefaultReplyTimeout = std::chrono::seconds{2};
@@ -67,6 +68,8 @@ class ClusterController {
   // Runs the loop until the controller has answered. Returns why it has not, or an empty string. Throws Error
   // if the controller rejects the operator. Call it outside the loop's callbacks.
   std::string read_directory();
+  // Of the active one. Empty while none is connected.
+  std::string get_controller_name() const;
   bool is_removed_node(const std::string& name) const;
   NodeNames get_node_names(std::optional<NodeRole> role = {}) const;
   // `callback` receives the partial result of an operation that moves connections.
@@ -81,6 +84,9 @@ class ClusterController {
 
   // Sends the same request to each of `nodes`, and leaves the directory unchanged.
   void send_request(const NodeNames& nodes, const ControlRequest::Body& request, const Callback& callback);
+  // Gets a new NodeStatus of every member with one request to the controller. It contacts only the nodes that
+  // do not answer through that, so it also works without one.
+  void query_statuses(const Callback& callback);
   // Sets the drain marks and moves every connection away. Unless the nodes are to return with their logs
   // (`keeps_logs`), it also waits until other nodes have copies of those. That fails for a gateway with
   // replica_count = 1. See DrainRequest for `waits_for_resumes`.
@@ -96,13 +102,15 @@ class ClusterController {
   // Moves every connection to its account's placement.
   void rebalance_connections(const RebalanceRequest& request, const Callback& callback);
 
-  // The callbacks of the next four run when the connected nodes have applied the change, or after the reply
+  // The callbacks of the next five run when the connected nodes have applied the change, or after the reply
   // timeout. For a revocation, all members must have saved it.
   void update_directory(const DirectoryChange& change, const DirectoryCallback& callback);
   void clear_overrides(const DirectoryCallback& callback);
   // Replaces the members. A node that is neither drained nor in `lost_nodes` cannot be removed.
   void publish_nodes(const std::vector<ClusterNode>& nodes, const NodeNames& lost_nodes,
                      const DirectoryCallback& callback);
+  // Removes `lost_nodes` without a drain, and keeps the other members of the controller's last update.
+  void remove_lost_nodes(const NodeNames& lost_nodes, const DirectoryCallback& callback);
   // Makes a controller that waits for nodes do without `lost_nodes`. One of `status_secrets` must be its own.
   void rebuild_store(const NodeNames& lost_nodes, const std::vector<Secret>& status_secrets,
                      const DirectoryCallback& callback);
@@ -114,6 +122,16 @@ class ClusterController {
  private:
   using RequestFactory = std::function<ControlRequest::Body(const std::string& name)>;
 
+  struct StatusQuery {
+    OperationResult result;
+    std::set<std::string> awaited_nodes;
+    TimePoint start_time;
+    Callback callback;
+    TimerId timer;
+  };
+
+  void handle_status_answer(const controller::StatusAnswer& answer);
+  void set_query_timer(std::uint64_t id, Duration timeout);
   bool is_in_scope(const std::string& name) const { return !scope_ || scope_->contains(name); }
   NodeNames select_running_nodes(NodeNames nodes) const;
   std::size_t count_in_scope(const NodeNames& nodes) const;
@@ -144,6 +162,8 @@ class ClusterController {
   std::optional<std::set<std::string>> scope_;
   std::set<std::string> paused_nodes_;
   Callback progress_callback_;
+  std::map<std::uint64_t, StatusQuery> status_queries_;
+  std::uint64_t last_query_id_ = 0;
 };
 
 }  // namespace hst

@@ -64,6 +64,12 @@ struct LocateRequest {
   std::string account;
 };
 
+// Answered with SessionPage. The pages are no snapshot: each session that stays is in exactly one.
+struct SessionsRequest {
+  std::uint64_t first_index = 0;  // Zero, or the previous page's `next_index`.
+  std::string account_prefix;
+};
+
 // Answered with Disconnected.
 struct DisconnectRequest {
   std::string account;
@@ -76,8 +82,9 @@ struct RecoverRequest {
 };
 
 struct ControlRequest {
-  using Body = std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest,
-                            RebalanceRequest, RecoverRequest, ApplicationRequest, DisconnectRequest>;
+  using Body =
+      std::variant<StatusRequest, LocateRequest, DrainRequest, UndrainRequest, MoveRequest, RebalanceRequest,
+                   RecoverRequest, ApplicationRequest, DisconnectRequest, SessionsRequest>;
   std::uint64_t id = 0;
   Body body;
 };
@@ -109,6 +116,12 @@ struct NodeStatus {
   std::uint64_t queried_generation = 0;  // ReplicatedLog::get_newest_generation() of `queried_log`.
   std::vector<FeedConsumerStatus> consumers;
   Duration retained_duration{};  // FeedService::get_retained_duration().
+  std::string program_version;
+  std::uint64_t start_id = 0;  // Differs after a restart, even if `pid` does not.
+  // The next three cover the last few seconds.
+  double cpu_load = 0;            // Of the event loop's thread. It is saturated at 1.
+  Duration mean_order_latency{};  // From an order's arrival until it is saved. Zero without orders.
+  Duration p99_order_latency{};   // Rounded up to a bound of DurationHistogram, if one is higher.
 };
 
 struct LocatedConnection {
@@ -117,6 +130,20 @@ struct LocatedConnection {
   std::string client_address;
   Duration rtt{};
   double loss_rate = 0;
+};
+
+struct ListedSession {
+  std::string account;
+  LocatedConnection connection;
+  double order_rate = 0;
+  std::uint64_t unsaved_size = 0;  // Of the output that the terminal has not confirmed.
+  bool is_resumable = false;
+  Duration age{};  // Since its activation on this node.
+};
+
+struct SessionPage {
+  std::vector<ListedSession> sessions;  // It may be empty before the last page.
+  std::uint64_t next_index = 0;         // Zero in the last page.
 };
 
 // A handoff attempt from the node, or a resume at it.
@@ -148,7 +175,7 @@ struct RecoveredLogs {
 
 struct ControlReply {
   using Body = std::variant<Acknowledged, RequestFailed, NodeStatus, AccountLocation, MoveProgress,
-                            ApplicationReply, RecoveredLogs, Disconnected>;
+                            ApplicationReply, RecoveredLogs, Disconnected, SessionPage>;
   std::uint64_t id = 0;  // That of the request.
   Body body;
 };

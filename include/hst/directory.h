@@ -62,6 +62,9 @@ struct ClusterNode {
   SocketAddress get_address(AddressKind kind) const;
   // The host name and port, if it has a name.
   std::string format_address(AddressKind kind) const;
+  // The host name or IP address of `control_address`, with the brackets of an IPv6 address.
+  std::string format_host() const;
+  std::string get_failure_domain() const { return failure_domain.empty() ? format_host() : failure_domain; }
   void set_address(AddressKind kind, const SocketAddress& address);
   void set_named_address(AddressKind kind, NamedAddress address);
   // If the host name has both IPv4 and IPv6 addresses: the first in the other family than get_address().

@@ -66,7 +66,9 @@ struct ServerConfig {
   // If set, it is the delivery store and the log source, and the Server tells it about the directory, drains
   // and the shutdown. It must outlive the Server.
   ReplicatedLog* replicated_log = nullptr;
-  std::uint64_t process_id = 0;  // For `hst ctl status`.
+  // These two are for `hst ctl status`. See NodeStatus.
+  std::uint64_t process_id = 0;
+  std::function<double()> get_cpu_load = [] { return 0.0; };
   // Without `replicated_log`, a drain calls it until it returns whether the node's disk may hold orders, as
   // from a run in another role. By default only a gateway with a delivery store holds any.
   std::function<std::optional<bool>()> poll_stored_orders;
@@ -77,6 +79,8 @@ std::vector<LogNode> list_log_nodes(const DirectoryState& directory);
 
 enum class NodeState : std::uint8_t { kServing, kDraining, kDrained, kUnreachable };
 std::string_view to_string(NodeState state);
+
+struct NodeStatus;  // See hst/control.h.
 
 // One thread uses it. It is deterministic, given ServerConfig::clock and EndpointConfig::random_source.
 class Server {
@@ -131,6 +135,8 @@ class Server {
 
   // Call it after run_due_work(). Returns a load that is due to be sent to the controller.
   std::optional<NodeLoad> poll_load();
+  // The answer to a StatusRequest with default values.
+  NodeStatus get_status() const;
   // Only members are peers. A change of this node's drain mark starts or ends a drain.
   void set_directory(DirectoryState state);
   // Like set_directory(). An override or a revocation costs only the time for the sessions that it concerns.

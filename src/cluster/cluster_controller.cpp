@@ -6,11 +6,14 @@
 #include "cluster/directory_watcher.h"
 #include "hst/cluster_credentials.h"
 #include "support/errors.h"
+#include "support/logging.h"
 
 namespace hst {
 namespace {
 
 constexpr const char* kRevokedNodeReason = "the node's certificate is revoked";
+// After this time without an answer through the controller, the remaining nodes get requests of their own.
+constexpr Duration kStatusRelayTimeout = std::chrono::milliseconds{200};
 
 DirectoryChange make_mark_change(const std::vector<std::string>& nodes, bool is_marked,
                                  bool keeps_logs = false) {
@@ -99,12 +102,16 @@ ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& clust
   };
   watcher_ = std::make_unique<DirectoryWatcher>(
       loop, cluster,
-      DirectoryWatcher::Config{.credentials = load_operator_credentials(cluster),
-                               .account = account,
-                               .change_callback = apply_change});
+      DirectoryWatcher::Config{
+          .credentials = load_operator_credentials(cluster),
+          .account = account,
+          .change_callback = apply_change,
+          .status_callback = std::bind_front(&ClusterController::handle_status_answer, this)});
 }
 
-ClusterController::~ClusterController() = default;
+ClusterController::~ClusterController() {
+  for (const auto& [id, query] : status_queries_) loop_.cancel_timer(query.timer);
+}
 
 std::string ClusterController::read_directory() {
   const controller::ControllerClient& client = watcher_->get_client();
@@ -116,6 +123,10 @@ std::string ClusterController::read_directory() {
   }
   directory_ = watcher_->get_directory();
   return {};
+}
+
+std::string ClusterController::get_controller_name() const {
+  return watcher_->get_client().get_controller_name();
 }
 
 bool ClusterController::is_removed_node(const std::string& name) const {
@@ -246,6 +257,43 @@ void ClusterController::send_request(const NodeNames& nodes, const ControlReques
   send_requests(nodes, [&](const std::string&) { return request; }, callback);
 }
 
+void ClusterController::query_statuses(const Callback& callback) {
+  const NodeNames names = get_node_names();
+  status_queries_[++last_query_id_] = {
+      .awaited_nodes = {names.begin(), names.end()}, .start_time = read_clock(), .callback = callback};
+  watcher_->send_message(controller::StatusQuery{last_query_id_});
+  set_query_timer(last_query_id_, watcher_->get_client().is_subscribed() ? kStatusRelayTimeout : Duration{});
+}
+
+// A node whose answer is malformed stays awaited, so its own request reports the error.
+void ClusterController::handle_status_answer(const controller::StatusAnswer& answer) try {
+  const auto entry = status_queries_.find(answer.query.id);
+  if (entry == status_queries_.end()) return;
+  StatusQuery& query = entry->second;
+  ControlReply reply = decode_control_reply(answer.reply);
+  if (!std::holds_alternative<NodeStatus>(reply.body) || query.awaited_nodes.erase(answer.node_name) == 0)
+    return;
+  query.result.replies[answer.node_name] = std::move(reply.body);
+  set_query_timer(entry->first, query.awaited_nodes.empty() ? Duration{} : kStatusRelayTimeout);
+} catch (const Error& error) {
+  log_warning("malformed status", {{"node", answer.node_name}, {"error", error.what()}});
+}
+
+void ClusterController::set_query_timer(std::uint64_t id, Duration timeout) {
+  TimerId& timer = status_queries_.at(id).timer;
+  loop_.cancel_timer(timer);
+  timer = loop_.add_timer(read_clock() + timeout, [this, id] {
+    const auto query = std::make_shared<StatusQuery>(std::move(status_queries_.extract(id).mapped()));
+    NodeNames names = get_node_names();
+    std::erase_if(names, [&](const std::string& name) { return !query->awaited_nodes.contains(name); });
+    send_request(names, StatusRequest{}, [query](OperationResult result) {
+      result.replies.merge(query->result.replies);
+      result.duration = read_clock() - query->start_time;
+      query->callback(result);
+    });
+  });
+}
+
 void ClusterController::send_command(controller::Command command, const DirectoryCallback& callback) {
   command.confirmation_timeout = reply_timeout_;
   if (scope_ || !paused_nodes_.empty()) {
@@ -279,6 +327,16 @@ void ClusterController::clear_overrides(const DirectoryCallback& callback) {
 void ClusterController::publish_nodes(const std::vector<ClusterNode>& nodes, const NodeNames& lost_nodes,
                                       const DirectoryCallback& callback) {
   send_command({.request = controller::PublishNodes{nodes, lost_nodes}}, callback);
+}
+
+// `directory_` has this machine's substitutes for some addresses, which must not be published.
+void ClusterController::remove_lost_nodes(const NodeNames& lost_nodes, const DirectoryCallback& callback) {
+  const controller::RecordMap& records = watcher_->get_client().get_view().records;
+  auto members =
+      controller::DirectoryDecoder{}.decode_changes(records).members.value_or(std::vector<ClusterNode>{});
+  std::erase_if(members,
+                [&](const ClusterNode& node) { return std::ranges::count(lost_nodes, node.name) > 0; });
+  publish_nodes(members, lost_nodes, callback);
 }
 
 void ClusterController::rebuild_store(const NodeNames& lost_nodes, const std::vector<Secret>& status_secrets,
@@ -400,7 +458,8 @@ void ClusterController::rebalance_connections(const RebalanceRequest& request, c
 void ClusterController::disconnect_node(const std::string& name) { client_->disconnect_node(name); }
 
 void ClusterController::close_connections() {
-  while (client_->has_pending_requests() || pending_command_count_ > 0) loop_.run_once(kNever);
+  while (client_->has_pending_requests() || pending_command_count_ > 0 || !status_queries_.empty())
+    loop_.run_once(kNever);
   for (const std::string& name : get_node_names()) client_->disconnect_node(name);
   watcher_->close_links();
   loop_.run_once(read_clock());

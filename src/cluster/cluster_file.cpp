@@ -105,6 +105,8 @@ void read_controller(const TomlValue& table, ClusterConfig& cluster) {
     controller.named_addresses.erase(AddressKind::kListen);
     read_address(*value, AddressKind::kListen, controller);
   }
+  if (const auto value = table.find("metrics_address"))
+    read_address(*value, AddressKind::kMetrics, controller);
   controller.log_directory = read_path(table, "data_directory", cluster.path.parent_path(),
                                        get_default_log_directory(controller.name));
   const std::string address = controller.format_address(AddressKind::kControl);
@@ -219,6 +221,10 @@ std::string format_controller(const ClusterNode& controller) {
   if (const std::string listen_address = controller.format_address(AddressKind::kListen);
       listen_address != address)
     text += fmt::format("listen_address = {}\n", quote_toml(listen_address));
+  if (controller.metrics_address) {
+    text +=
+        fmt::format("metrics_address = {}\n", quote_toml(controller.format_address(AddressKind::kMetrics)));
+  }
   if (controller.log_directory != get_default_log_directory(controller.name))
     text += fmt::format("data_directory = {}\n", quote_toml(controller.log_directory.string()));
   if (const std::uint16_t port = controller.peer_address.port;

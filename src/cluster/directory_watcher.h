@@ -29,6 +29,7 @@ class DirectoryWatcher {
     std::vector<std::string> extra_prefixes;
     // Runs for a tool after each update, with all changed records. An empty value is a deletion.
     std::function<void(const controller::RecordMap&)> record_callback;
+    std::function<void(const controller::StatusAnswer&)> status_callback;  // For an operator.
   };
 
   // For a node, it waits for the disk. Throws Error, also if `cluster` has no controller.

@@ -207,6 +207,10 @@ std::size_t PeerTable::get_backlog_size(const Peer& peer) const {
 }
 
 Duration PeerTable::get_silence(const Peer& peer) const {
+  // A node that has left the cluster gets no link, so no ping needs to time out first.
+  const bool has_left = !peer.address_ && &peer != &local_peer_;
+  if (has_left)
+    return std::max(member_timeout_, schedule_.get_time() - std::max(peer.receive_time_, TimePoint{}));
   if (!peer.is_ping_unanswered_) return 0s;
   // Unlike the links' time, this one omits the pauses of this process.
   // A peer that receives nothing still sends, so its other messages explain only a limited wait.

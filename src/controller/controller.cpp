@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "controller/state_metrics.h"
 #include "hst/control.h"
 #include "support/errors.h"
 #include "support/logging.h"
@@ -167,6 +168,8 @@ void Controller::handle_message(ClientLink& link, Message message) {
                    term_->has_new_input = true;
                  },
                  [&](Command& command) { handle_command(link, std::move(command)); },
+                 [&](const StatusQuery& query) { forward_query(link, query); },
+                 [&](StatusAnswer& answer) { forward_answer(link, std::move(answer)); },
                  [&](SubmitRequest& submission) { handle_submission(link, std::move(submission.request)); },
                  [&](const NodeLoad& load) { term_->loads.handle_report(link.get_node_name(), load); },
                  [&](LookUpRecords& lookup) { term_->publisher.handle_lookup(link, std::move(lookup.keys)); },
@@ -247,6 +250,35 @@ void Controller::handle_command(ClientLink& link, Command command) {
   if (rebuild != nullptr) term_->lost_nodes = rebuild->lost_nodes;
   term_->commands.push_back({link.channel.get_handle(), std::move(command)});
   term_->has_new_input = true;
+}
+
+void Controller::forward_query(const ClientLink& link, StatusQuery query) {
+  if (!is_operator(link.identity, config_.settings))
+    throw_invalid_input("the certificate of {:?} may not query the status", link.identity.name);
+  query.requester = link.channel.get_handle().get_value();
+  for (const auto& [name, record] : term_->state.get_nodes()) {
+    if (ClientLink* node = term_->publisher.find_node_link(name)) node->channel.send_message(query);
+  }
+}
+
+void Controller::forward_answer(const ClientLink& link, StatusAnswer answer) {
+  const auto requester = links_.find(ConnectionHandle{answer.query.requester});
+  answer.node_name = link.get_node_name();
+  if (!answer.node_name.empty() && requester != links_.end() &&
+      is_operator(requester->second.identity, config_.settings))
+    requester->second.channel.send_message(answer);
+}
+
+void Controller::collect_metrics(MetricWriter& writer) const {
+  writer.write_value("hst_controller_active", "1 while this controller answers.", is_active());
+  writer.write_value("hst_controller_verified", "1 once its term has proved that no record is lost.",
+                     is_verified());
+  writer.write_value("hst_controller_links", "Links from nodes and tools.", links_.size());
+  writer.write_value("hst_controller_merged_views_total",
+                     "Views of nodes that were merged because the store had lost commits.",
+                     merged_view_count_);
+  term_keeper_.collect_metrics(writer);
+  if (is_active()) collect_state_metrics(writer, term_->state, term_->publisher);
 }
 
 // --- The start of a term ---
@@ -339,6 +371,7 @@ void Controller::merge_upload() {
   try {
     term_keeper_.stage_changes(term_->state.recover_records(upload.view));
     links_.at(upload.handle).is_view_merged = true;
+    ++merged_view_count_;
   } catch (const Error& error) {
     endpoint_.abort(upload.handle, error.what());
     reset_link(links_.at(upload.handle));

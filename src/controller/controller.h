@@ -44,6 +44,7 @@ class Controller {
   bool is_active() const { return term_ && term_->is_active; }
   // Whether enough nodes have subscribed in this term to prove that no private record is lost.
   bool is_verified() const { return term_ && term_->publisher.is_verified(); }
+  void collect_metrics(MetricWriter& writer) const;
   // All records, if the term is verified. Otherwise null.
   const View* find_verified_view() const { return is_verified() ? &term_->state.get_view() : nullptr; }
 
@@ -108,6 +109,8 @@ class Controller {
   void handle_page(const ClientLink& link, RecordPage page);
   void handle_submission(const ClientLink& link, Request request);
   void handle_command(ClientLink& link, Command command);
+  void forward_query(const ClientLink& link, StatusQuery query);
+  void forward_answer(const ClientLink& link, StatusAnswer answer);
 
   std::vector<ClusterNode> list_members() const;
   bool is_trusted_node(const ClientLink& link) const;
@@ -144,6 +147,7 @@ class Controller {
   TermKeeper term_keeper_;
   std::optional<Term> term_;
   server::Timer span_timer_{timers_, [] {}};  // Only wakes the caller of run_due_work().
+  std::uint64_t merged_view_count_ = 0;
   std::string logged_delay_;
   server::Timer delay_timer_{timers_, [this] { announce_delays(); }};
 };

@@ -25,7 +25,8 @@ ControllerClient::ControllerClient(ControllerClientConfig config, Endpoint& endp
       view_(std::move(config.view)),
       released_view_(std::move(config.released_view)),
       update_callback_(std::move(config.update_callback)),
-      lookup_callback_(std::move(config.lookup_callback)) {
+      lookup_callback_(std::move(config.lookup_callback)),
+      status_callback_(std::move(config.status_callback)) {
   for (ControllerAddress& target : config.controllers) links_.push_back({std::move(target)});
   for (Link& link : links_) open_link(link);
 }
@@ -146,6 +147,13 @@ void ControllerClient::handle_message(Link& link, Message message) {
                         },
                         [&](const LinkKeyPage& page) {
                           if (subscription_.has_link_secret) apply_link_keys(page, *node_endpoint_);
+                        },
+                        [&](const StatusQuery& query) {
+                          if (status_source_)
+                            link.channel->send_message(StatusAnswer{query, status_source_()});
+                        },
+                        [&](const StatusAnswer& answer) {
+                          if (status_callback_) status_callback_(answer);
                         },
                         [&](SpanStatus& status) { span_status_ = std::move(status); },
                         [&](const CommandResult& result) { deliver_result(result); },

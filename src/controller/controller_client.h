@@ -18,6 +18,7 @@ struct ControllerClientConfig {
   std::function<void(RecordMap changes)> update_callback;
   ImportedEntries released_view;                                  // See Subscribe::released_digest.
   std::function<void(const RecordMap& records)> lookup_callback;  // Gets each answer to LookUpRecords.
+  std::function<void(const StatusAnswer&)> status_callback;
 };
 
 // Keeps a view current and issues commands, without I/O. It has a link to every controller, so a takeover
@@ -41,6 +42,8 @@ class ControllerClient {
   // For a node: gives `node_endpoint` the keys of its peer links. It must exist as long as this object gets
   // events.
   void request_link_keys(Endpoint& node_endpoint);
+  // For a node: `source` returns each StatusAnswer::reply. Without one, the node ignores the queries.
+  void set_status_source(std::function<std::string()> source) { status_source_ = std::move(source); }
   // Aborts the links for good.
   void close_links();
 
@@ -49,6 +52,8 @@ class ControllerClient {
   bool is_subscribed() const { return subscription_.is_fresh; }
   // Whether that term has proved that its store lacks no private record.
   bool is_verified() const { return subscription_.is_verified; }
+  // Empty unless is_subscribed().
+  std::string get_controller_name() const { return is_subscribed() ? subscription_.link->target.name : ""; }
   // Differs for each subscription.
   std::uint64_t get_subscription_id() const { return request_.id; }
   // The last one that a controller has sent to this node.
@@ -114,6 +119,8 @@ class ControllerClient {
   ImportedEntries released_view_;
   const std::function<void(RecordMap)> update_callback_;
   const std::function<void(const RecordMap&)> lookup_callback_;
+  const std::function<void(const StatusAnswer&)> status_callback_;
+  std::function<std::string()> status_source_;
   std::vector<std::function<void()>> read_callbacks_;
   std::vector<Link> links_;
   Subscription subscription_;

@@ -13,7 +13,7 @@ using NodeList = std::vector<const NodeRecord*>;
 
 std::set<std::string> list_domains(const NodeList& nodes) {
   std::set<std::string> domains;
-  for (const NodeRecord* record : nodes) domains.insert(get_failure_domain(record->node));
+  for (const NodeRecord* record : nodes) domains.insert(record->node.get_failure_domain());
   return domains;
 }
 
@@ -28,7 +28,7 @@ std::string find_group_problem(const NodeList& remaining_nodes, const NodeList& 
     return fmt::format(
         "only failure_domain={:?} would remain, which cannot commit without the drained nodes; use "
         "--keep-logs if they will return, or first give all nodes that failure_domain",
-        get_failure_domain(remaining_nodes.front()->node));
+        remaining_nodes.front()->node.get_failure_domain());
   }
   if (remaining_nodes.size() > 1) return {};
   return fmt::format(
@@ -69,7 +69,7 @@ std::string find_drain_problem(const ClusterState::NodeMap& nodes, const RecordM
   }
   if (!lacks_second_domain(permanent_nodes, marked_nodes)) return {};
   for (const NodeRecord* record : removable_nodes) {
-    if (get_failure_domain(record->node) == get_failure_domain(permanent_nodes.front()->node)) continue;
+    if (record->node.get_failure_domain() == permanent_nodes.front()->node.get_failure_domain()) continue;
     return fmt::format(
         "only {0} could be the second failure domain, but it is drained; first undrain {0}, drain it with "
         "--keep-logs, or remove it",

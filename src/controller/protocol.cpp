@@ -50,7 +50,7 @@ constexpr std::string_view kMessageTypes[] = {
     "subscribe",           "request_page",    "record_page",    "confirm_version",       "command",
     "announce_term",       "announce_delay",  "command_result", "request_released_view", "released_view",
     "submit_request",      "look_up_records", "found_records",  "holder_report",         "span_status",
-    "present_link_secret", "link_key_page",   "node_load"};
+    "present_link_secret", "link_key_page",   "node_load",      "status_query",          "status_answer"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<Request>);
 static_assert(std::size(kMessageTypes) == std::variant_size_v<Message>);
 
@@ -103,6 +103,8 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Command, id, request, confirmati
                                                 awaited_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PresentLinkSecret, secret)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkKeyPage, subject, keys)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusQuery, id, requester)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusAnswer, query, reply, node_name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AnnounceTerm, term)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AnnounceDelay, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CommandResult, id, error, is_last, override_count,

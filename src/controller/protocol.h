@@ -92,6 +92,20 @@ struct PresentLinkSecret {
   IssuerSecret secret;
 };
 
+// From an operator. The controller passes it to every subscribed node, and keeps no state for it. Each
+// answer is thus newer than the query, and a silent node delays no other.
+struct StatusQuery {
+  std::uint64_t id = 0;
+  std::uint64_t requester = 0;  // The controller sets it to the handle of the operator's link.
+};
+
+// From a node. The controller passes it to the operator.
+struct StatusAnswer {
+  StatusQuery query;
+  std::string reply;      // A ControlReply.
+  std::string node_name;  // The controller sets it.
+};
+
 // --- From a controller
 
 // The arguments of Endpoint::add_link_keys(), in Base64.
@@ -133,10 +147,10 @@ struct CommandResult {
   std::vector<std::string> revoked_nodes;   // Their certificates are revoked, so they confirm nothing.
 };
 
-using Message =
-    std::variant<Subscribe, RequestPage, RecordPage, ConfirmVersion, Command, AnnounceTerm, AnnounceDelay,
-                 CommandResult, RequestReleasedView, ReleasedView, SubmitRequest, LookUpRecords, FoundRecords,
-                 HolderReport, SpanStatus, PresentLinkSecret, LinkKeyPage, NodeLoad>;
+using Message = std::variant<Subscribe, RequestPage, RecordPage, ConfirmVersion, Command, AnnounceTerm,
+                             AnnounceDelay, CommandResult, RequestReleasedView, ReleasedView, SubmitRequest,
+                             LookUpRecords, FoundRecords, HolderReport, SpanStatus, PresentLinkSecret,
+                             LinkKeyPage, NodeLoad, StatusQuery, StatusAnswer>;
 
 // Lines exclude the newline. The decoder throws Error.
 std::string encode_request(const Request& request);

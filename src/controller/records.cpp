@@ -11,9 +11,7 @@
 namespace hst::controller {
 namespace {
 
-// In the order of MemberState and NodeRole.
-constexpr std::array<std::string_view, 5> kStateNames{"serving", "maintenance", "draining", "removed",
-                                                      "ejected"};
+// In the order of NodeRole.
 constexpr std::array<std::string_view, 2> kRoleNames{"admission", "gateway"};
 constexpr std::array kSharedAddressKinds{AddressKind::kControl, AddressKind::kPublic, AddressKind::kPeer};
 
@@ -44,7 +42,7 @@ TermRecord decode_term(std::string_view value) {
 
 std::string encode_node(const NodeRecord& record) {
   const ClusterNode& node = record.node;
-  std::string text = fmt::format("{} {} {} {} ", kStateNames.at(static_cast<std::size_t>(record.state)),
+  std::string text = fmt::format("{} {} {} {} ", kMemberStateNames.at(static_cast<std::size_t>(record.state)),
                                  record.index, to_string(node.role), node.weight);
   for (const AddressKind kind : kSharedAddressKinds) text += node.format_address(kind) + ' ';
   return text + node.failure_domain;
@@ -52,7 +50,7 @@ std::string encode_node(const NodeRecord& record) {
 
 NodeRecord decode_node(std::string_view name, std::string_view value) {
   FieldReader reader{value};
-  NodeRecord record{reader.read_choice<MemberState>(kStateNames),
+  NodeRecord record{reader.read_choice<MemberState>(kMemberStateNames),
                     reader.read_number(),
                     {.name = std::string{name},
                      .role = reader.read_choice<NodeRole>(kRoleNames),

@@ -1,6 +1,7 @@
 // The records of a cluster, and a process's copy of them. docs/internals/controller.md has the rules.
 #pragma once
 
+#include <array>
 #include <cstdint>
 #include <map>
 #include <string>
@@ -56,6 +57,8 @@ TermRecord decode_term(std::string_view value);
 
 // kEjected is kMaintenance that the controller has begun, and will end.
 enum class MemberState : std::uint8_t { kServing, kMaintenance, kDraining, kRemoved, kEjected };
+inline constexpr std::array<std::string_view, 5> kMemberStateNames{"serving", "maintenance", "draining",
+                                                                   "removed", "ejected"};
 inline bool keeps_logs(MemberState state) {
   return state == MemberState::kMaintenance || state == MemberState::kEjected;
 }

@@ -111,9 +111,18 @@ void TermKeeper::submit_commit(std::function<void()> callback) {
   is_busy_ = true;
   head_time_ = timers_.get_time();
   const MetadataHead expected_head = std::exchange(head_, head_.make_next_version());
-  store_.commit_changes(
-      {expected_head, head_, std::exchange(staged_changes_, {})},
-      require_own_head([callback = std::move(callback)](const StoreResult&) { callback(); }));
+  store_.commit_changes({expected_head, head_, std::exchange(staged_changes_, {})},
+                        require_own_head([this, callback = std::move(callback)](const StoreResult&) {
+                          commit_duration_.add_sample(timers_.get_time() - head_time_);
+                          callback();
+                        }));
+}
+
+void TermKeeper::collect_metrics(MetricWriter& writer) const {
+  writer.write_value("hst_controller_term", "The latest term that this controller has seen in the store.",
+                     head_.term);
+  writer.write_histogram("hst_controller_commit_duration_seconds", "Time of a commit to the store.",
+                         commit_duration_);
 }
 
 void TermKeeper::renew_term_if_due() {

@@ -3,6 +3,7 @@
 #include <memory>
 
 #include "controller/cluster_state.h"
+#include "hst/metrics.h"
 #include "metadata/metadata_database.h"
 #include "metadata/metadata_store.h"
 #include "server/timer.h"
@@ -35,6 +36,7 @@ class TermKeeper {
   bool is_store_initialized() const { return is_store_initialized_; }
   // Whether there is a state, and all of it has committed.
   bool is_idle() const { return state_ && !is_busy_; }
+  void collect_metrics(MetricWriter& writer) const;
 
   // The next two require is_idle().
   void stage_changes(RecordMap changes);
@@ -67,6 +69,7 @@ class TermKeeper {
   int takeover_factor_ = 1;
   TimePoint term_time_ = head_time_;  // When the term of `head_` changed.
   std::string last_failure_;
+  DurationHistogram commit_duration_;
   server::Timer poll_timer_{timers_, [this] { poll_head(); }};
   server::Timer renewal_timer_{timers_, [] {}};  // Only wakes the caller of renew_term_if_due().
 };

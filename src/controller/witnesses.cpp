@@ -9,12 +9,6 @@ constexpr std::size_t kWitnessDomainCount = 2;
 
 }  // namespace
 
-std::string get_failure_domain(const ClusterNode& node) {
-  if (!node.failure_domain.empty()) return node.failure_domain;
-  const std::string address = node.format_address(AddressKind::kControl);
-  return address.substr(0, address.rfind(':'));
-}
-
 std::vector<std::string> list_awaited_nodes(const std::vector<ClusterNode>& members,
                                             const Witnesses& witnesses,
                                             const std::vector<std::string>& lost_nodes, bool is_new_cluster) {
@@ -22,12 +16,12 @@ std::vector<std::string> list_awaited_nodes(const std::vector<ClusterNode>& memb
   std::set<std::string> witness_domains;
   std::vector<std::string> absent_nodes;
   for (const ClusterNode& node : members) {
-    domains.insert(get_failure_domain(node));
+    domains.insert(node.get_failure_domain());
     const auto witness = witnesses.find(node.name);
     if (witness == witnesses.end()) {
       if (std::ranges::count(lost_nodes, node.name) == 0) absent_nodes.push_back(node.name);
     } else if (is_new_cluster || witness->second->version != Version{}) {
-      witness_domains.insert(get_failure_domain(node));
+      witness_domains.insert(node.get_failure_domain());
     }
   }
   if (witness_domains.size() >= std::min(kWitnessDomainCount, domains.size())) return {};
@@ -42,11 +36,11 @@ std::vector<std::string> list_unverified_nodes(const std::vector<ClusterNode>& m
   std::size_t suspect_count = 0;
   std::vector<std::string> absent_nodes;
   for (const ClusterNode& node : members) {
-    domains.insert(get_failure_domain(node));
+    domains.insert(node.get_failure_domain());
     const auto subscription = subscriptions.find(node.name);
     const bool is_absent = subscription == subscriptions.end();
     if (is_absent ? std::ranges::count(lost_nodes, node.name) > 0 : subscription->second) continue;
-    suspect_domains.insert(get_failure_domain(node));
+    suspect_domains.insert(node.get_failure_domain());
     ++suspect_count;
     if (is_absent) absent_nodes.push_back(node.name);
   }

@@ -9,8 +9,6 @@ namespace hst::controller {
 // The subscriptions that the nodes have presented in a term, by node name.
 using Witnesses = std::map<std::string, const Subscribe*>;
 
-std::string get_failure_domain(const ClusterNode& node);
-
 // Returns the members to wait for, or none if the term may answer: nodes of two failure domains, or of the
 // only one, have presented a view, or every node has answered. A node without a view proves nothing, unless
 // `is_new_cluster`.

@@ -46,7 +46,8 @@ class OwnerMonitor {
     const bool is_orphaned =
         context_.peers.is_silent(owner_) &&
         group.has_usable_quorum([&](const Peer& peer) { return !report_expiry_times_.contains(&peer); });
-    const bool is_seal_early = is_orphaned && needs_early_seal(group, may_have_connections);
+    const bool is_removed = context_.nodes.find_node(owner_.get_name()) == nullptr;
+    const bool is_seal_early = is_orphaned && (is_removed || needs_early_seal(group, may_have_connections));
     const Duration remaining_time =
         is_seal_early ? 0s : context_.config.seal_timeout - context_.config.member_timeout;
     seal_time_ = is_orphaned ? std::min(seal_time_, now + remaining_time) : kNever;

@@ -7,6 +7,9 @@
 #include "hst/cluster_credentials.h"
 #include "metadata/threaded_store.h"
 #include "runtime/handshake_workers.h"
+#include "runtime/loop_monitor.h"
+#include "runtime/metrics_server.h"
+#include "runtime/prometheus_writer.h"
 #include "runtime/service_manager.h"
 #include "support/logging.h"
 #include "support/signal_watcher.h"
@@ -30,6 +33,13 @@ class ControllerProcess {
         self_(cluster_.controllers[index_]) {
     loop_.add_batch_callback([this] { controller_.run_due_work(); });
     close_expired_links();
+    if (self_.metrics_address && cluster_.settings.is_metrics_enabled) {
+      metrics_server_.emplace(
+          loop_, self_.format_address(AddressKind::kMetrics), [this] { return format_metrics(); },
+          [this] {
+            return controller_.is_active() ? std::nullopt : std::optional<std::string>{"not_active"};
+          });
+    }
     log_info("controller started", {{"address", to_string(self_.listen_address)}});
   }
 
@@ -46,7 +56,7 @@ class ControllerProcess {
             .initial_nodes = cluster_.nodes,
             .read_released_store = [this] { return read_released_store(cluster_); },
             .settings = cluster_.settings.server,
-            .endpoint = {.credentials = load_node_credentials(cluster_, self_.name),
+            .endpoint = {.credentials = credentials_,
                          .status_secret = load_status_secret(cluster_, self_.name),
                          .handshake_runner =
                              std::bind_front(&runtime::HandshakeWorkers::try_run, &handshake_workers_)},
@@ -56,10 +66,19 @@ class ControllerProcess {
   void handle_signal(int signal) try {
     is_stopping_ |= signal != SIGHUP;
     if (is_stopping_) return;
-    controller_.set_credentials(load_node_credentials(cluster_, self_.name));
+    credentials_ = load_node_credentials(cluster_, self_.name);
+    controller_.set_credentials(credentials_);
     log_info("credentials reloaded");
   } catch (const std::exception& error) {
     log_error("cannot reload the credentials; the previous ones stay in use", {{"reason", error.what()}});
+  }
+
+  std::string format_metrics() const {
+    runtime::PrometheusWriter writer;
+    controller_.collect_metrics(writer);
+    runtime::write_certificate_expiry(writer, credentials_->get_expiry());
+    loop_monitor_.collect_metrics(writer);
+    return writer.format_text();
   }
 
   void close_expired_links() {
@@ -69,11 +88,13 @@ class ControllerProcess {
   }
 
   EventLoop loop_;
+  runtime::LoopMonitor loop_monitor_{loop_};
   SignalWatcher signal_watcher_{
       loop_, {SIGINT, SIGTERM, SIGHUP}, [this](int signal) { handle_signal(signal); }};
   const ClusterConfig cluster_;
   const std::size_t index_;
   const ClusterNode& self_;
+  std::shared_ptr<const Credentials> credentials_ = load_node_credentials(cluster_, self_.name);
   bool is_stopping_ = false;
   runtime::HandshakeWorkers handshake_workers_{loop_};
   const std::unique_ptr<EtcdSupervisor> etcd_member_ = start_etcd_member(cluster_, self_);
@@ -86,6 +107,7 @@ class ControllerProcess {
                      .buffer_size = cluster_.settings.socket_buffer_size,
                      .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen)},
                     [this](const Event& event) { controller_.handle_event(event); }};
+  std::optional<runtime::MetricsServer> metrics_server_;
 };
 
 int run_controller(const ControllerOptions& options) {

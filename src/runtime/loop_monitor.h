@@ -2,6 +2,7 @@
 
 #include "hst/event_loop.h"
 #include "hst/metrics.h"
+#include "server/rate_meter.h"
 
 namespace hst::runtime {
 
@@ -13,6 +14,9 @@ class LoopMonitor {
   LoopMonitor(const LoopMonitor&) = delete;
   LoopMonitor& operator=(const LoopMonitor&) = delete;
 
+  // The share of one core that the loop's thread has used over the last few seconds.
+  double get_cpu_load() const { return cpu_microseconds_.get_rate(read_clock()) / std::micro::den; }
+  // Includes those of the process.
   void collect_metrics(MetricWriter& writer) const;
 
  private:
@@ -25,6 +29,7 @@ class LoopMonitor {
   TimePoint window_start_time_ = read_clock();
   Duration sampled_cpu_time_ = read_thread_cpu_time();
   TimePoint cpu_sample_time_ = read_clock();
+  server::RateMeter cpu_microseconds_;
 };
 
 }  // namespace hst::runtime

@@ -1,12 +1,12 @@
 #include "runtime/node_process.h"
 
 #include <malloc.h>
-#include <sys/resource.h>
 #include <unistd.h>
 
 #include <algorithm>
 
 #include "hst/cluster_credentials.h"
+#include "hst/control.h"
 #include "hst/log_space.h"
 #include "hst/xdp_socket.h"
 #include "migration/directory_import.h"
@@ -27,15 +27,6 @@ constexpr Duration kWaitReportInterval = std::chrono::seconds{1};
 constexpr double kHeapTrimCpuShare = 0.0002;
 constexpr Duration kMinHeapTrimInterval = std::chrono::seconds{2};
 constexpr Duration kMaxHeapTrimInterval = std::chrono::minutes{1};
-
-void collect_process_metrics(MetricWriter& writer) {
-  rusage usage{};
-  getrusage(RUSAGE_SELF, &usage);
-  const Duration cpu_time = std::chrono::seconds{usage.ru_utime.tv_sec + usage.ru_stime.tv_sec} +
-                            std::chrono::microseconds{usage.ru_utime.tv_usec + usage.ru_stime.tv_usec};
-  writer.write_value("process_cpu_seconds_total", "User and system CPU time.", to_seconds(cpu_time));
-  writer.write_value("hst_peak_resident_memory_bytes", "Peak resident set size.", usage.ru_maxrss * 1024);
-}
 
 // The error is not one of the configuration, so the service manager starts the node again.
 const ClusterNode& require_resolved_addresses(const ClusterNode& node) {
@@ -123,6 +114,8 @@ bool NodeProcess::start_server(const ApplicationFactory& factory,
   }
   server_.emplace(make_server_config(std::move(directory)), *application_);
   directory_.get_node_client().get_client().request_link_keys(server_->get_endpoint());
+  directory_.get_node_client().get_client().set_status_source(
+      [this] { return encode_control_reply({.body = server_->get_status()}); });
   directory_.get_node_client().wake_driver();
   bind_sockets();
   loop_.add_batch_callback([this] {
@@ -193,6 +186,7 @@ ServerConfig NodeProcess::make_server_config(DirectoryState directory) {
       .clock = [this, start_time = read_clock()] { return std::max(loop_.get_time(), start_time); },
       .handler_clock = read_clock,
       .process_id = static_cast<std::uint64_t>(getpid()),
+      .get_cpu_load = [this] { return loop_monitor_.get_cpu_load(); },
       .poll_stored_orders = [this] { return order_search_.poll_result(); }};
   EndpointConfig& endpoint = config.endpoint;
   endpoint.credentials = credentials_.tls;
@@ -224,10 +218,9 @@ void NodeProcess::bind_sockets() {
 
 void NodeProcess::start_metrics_server() {
   if (cluster_.settings.is_metrics_enabled && self_.metrics_address) {
-    const auto name = self_.named_addresses.find(AddressKind::kMetrics);
     metrics_server_.emplace(
-        loop_, name == self_.named_addresses.end() ? to_string(*self_.metrics_address) : name->second.text,
-        [this] { return format_metrics(); }, [this] { return find_unreadiness(); });
+        loop_, self_.format_address(AddressKind::kMetrics), [this] { return format_metrics(); },
+        [this] { return find_unreadiness(); });
   }
 }
 
@@ -270,11 +263,8 @@ std::string NodeProcess::format_metrics() {
   if (log_) log_->collect_metrics(writer);
   writer.write_value("hst_disk_space_low", "1 while the disk of log_directory is nearly full.",
                      is_disk_space_low_ ? 1 : 0);
-  writer.write_value("hst_certificate_expiry_timestamp_seconds",
-                     "Unix time at which the loaded certificate expires.",
-                     credentials_.tls->get_expiry().time_since_epoch().count());
+  write_certificate_expiry(writer, credentials_.tls->get_expiry());
   loop_monitor_.collect_metrics(writer);
-  collect_process_metrics(writer);
   return writer.format_text();
 }
 

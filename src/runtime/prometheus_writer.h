@@ -6,6 +6,11 @@
 
 namespace hst::runtime {
 
+inline void write_certificate_expiry(MetricWriter& writer, std::chrono::sys_seconds expiry) {
+  writer.write_value("hst_certificate_expiry_timestamp_seconds",
+                     "Unix time at which the loaded certificate expires.", expiry.time_since_epoch().count());
+}
+
 // Collects one scrape.
 class PrometheusWriter final : public MetricWriter {
  public:

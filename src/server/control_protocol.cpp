@@ -36,8 +36,13 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicationStatus, log, generati
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FeedConsumerStatus, name, is_connected, lag)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, pid, state, connection_count, order_rate,
                                                 busiest_accounts, replication, queried_generation, consumers,
-                                                retained_duration)
+                                                retained_duration, program_version, start_id, cpu_load,
+                                                mean_order_latency, p99_order_latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocatedConnection, id, epoch, client_address, rtt, loss_rate)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SessionsRequest, first_index, account_prefix)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ListedSession, account, connection, order_rate, unsaved_size,
+                                                is_resumable, age)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SessionPage, sessions, next_index)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PastAttempt, connection, source, target, outcome, reason,
                                                 wait_duration, prepare_duration, freeze_duration, age)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DisconnectRequest, account)
@@ -53,10 +58,12 @@ namespace {
 using Json = nlohmann::json;
 
 // In the order of the variants' alternatives.
-constexpr std::string_view kRequestTypes[] = {"status",    "locate",  "drain",       "undrain",   "move",
-                                              "rebalance", "recover", "application", "disconnect"};
-constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",      "status",    "location",
-                                            "progress",     "application", "recovered", "disconnected"};
+constexpr std::string_view kRequestTypes[] = {"status",     "locate",    "drain",   "undrain",
+                                              "move",       "rebalance", "recover", "application",
+                                              "disconnect", "sessions"};
+constexpr std::string_view kReplyTypes[] = {"acknowledged", "failed",       "status",
+                                            "location",     "progress",     "application",
+                                            "recovered",    "disconnected", "sessions"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<ControlRequest::Body>);
 static_assert(std::size(kReplyTypes) == std::variant_size_v<ControlReply::Body>);
 
@@ -71,6 +78,10 @@ Body convert_accounts(Body body, std::string (*convert_account)(std::string_view
     for (std::string& account : body.accounts) account = convert_account(account);
   } else if constexpr (std::is_same_v<Body, NodeStatus>) {
     for (AccountLoad& load : body.busiest_accounts) load.account = convert_account(load.account);
+  } else if constexpr (std::is_same_v<Body, SessionsRequest>) {
+    body.account_prefix = convert_account(body.account_prefix);
+  } else if constexpr (std::is_same_v<Body, SessionPage>) {
+    for (ListedSession& session : body.sessions) session.account = convert_account(session.account);
   }
   return body;
 }

@@ -8,6 +8,8 @@
 #include "server/account_keeper.h"
 #include "server/application_command.h"
 #include "server/ended_sessions.h"
+#include "server/session_queries.h"
+#include "support/command_line.h"
 #include "support/exceptions.h"
 #include "support/logging.h"
 #include "support/units.h"
@@ -23,20 +25,6 @@ constexpr Duration kUndrainTimeout = std::chrono::seconds{3};
 // Bounds how long a log without a quorum delays a disconnect.
 constexpr Duration kDisconnectTimeout = std::chrono::seconds{5};
 constexpr Duration kPollInterval = std::chrono::milliseconds{20};
-
-std::vector<AccountLoad> find_busiest_accounts(const SessionTable& sessions, TimePoint now,
-                                               std::size_t limit) {
-  if (limit == 0) return {};
-  std::map<std::string_view, double> rates;
-  for (const SessionHost& host : sessions.get_hosts()) {
-    if (host.is_owned()) rates[host.state.account] += host.order_rate.get_rate(now);
-  }
-  std::vector<AccountLoad> accounts;
-  for (const auto& [account, order_rate] : rates) accounts.push_back({std::string(account), order_rate});
-  std::ranges::sort(accounts, std::greater{}, &AccountLoad::order_rate);
-  accounts.resize(std::min(accounts.size(), limit));
-  return accounts;
-}
 
 // Since a drain's moves failed, a connection may have left or ended, and another may have arrived by a
 // resume.
@@ -217,7 +205,8 @@ void ControlService::handle_line(ConnectionHandle handle, std::string_view line)
     return;
   }
   const bool is_query = std::holds_alternative<StatusRequest>(request.body) ||
-                        std::holds_alternative<LocateRequest>(request.body);
+                        std::holds_alternative<LocateRequest>(request.body) ||
+                        std::holds_alternative<SessionsRequest>(request.body);
   if (!is_query || is_log_enabled(LogLevel::kDebug)) {
     // Without the unknown fields of `line`, which could displace the others.
     const std::string text = encode_control_request(request).substr(0, kMaxLoggedRequestSize);
@@ -335,7 +324,7 @@ ControlReply::Body ControlService::poll_disconnect(const Requester& requester, c
   return MoveProgress{};
 }
 
-ControlReply::Body ControlService::handle_request(const Requester&, const StatusRequest& request) {
+NodeStatus ControlService::get_status(const StatusRequest& request) const {
   const TimePoint now = context_.get_time();
   const auto is_counted = [&](const SessionHost& host) {
     return host.is_owned() && host.state.account.starts_with(request.account_prefix);
@@ -344,7 +333,11 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Status
                     .state = get_node_state(),
                     .connection_count = context_.sessions.select_hosts(is_counted).size(),
                     .order_rate = context_.metrics.order_rate.get_rate(now),
-                    .busiest_accounts = find_busiest_accounts(context_.sessions, now, request.account_limit)};
+                    .busiest_accounts = find_busiest_accounts(context_.sessions, now, request.account_limit),
+                    .program_version = std::string{get_program_version()},
+                    .start_id = static_cast<std::uint64_t>(start_time_.time_since_epoch().count()),
+                    .cpu_load = config_.get_cpu_load()};
+  summarize_latencies(context_.metrics.order_latency.get_recent_histogram(now), status);
   if (context_.replicated_log != nullptr) {
     status.replication = context_.replicated_log->get_status();
     status.queried_generation = context_.replicated_log->get_newest_generation(request.queried_log);
@@ -356,17 +349,16 @@ ControlReply::Body ControlService::handle_request(const Requester&, const Status
   return status;
 }
 
+ControlReply::Body ControlService::handle_request(const Requester&, const StatusRequest& request) {
+  return get_status(request);
+}
+
 ControlReply::Body ControlService::handle_request(const Requester&, const LocateRequest& request) {
-  AccountLocation location{.attempts = context_.attempts.find_attempts(request.account, context_.get_time()),
-                           .owns_state = context_.accounts.is_owner(request.account)};
-  for (const SessionHost* host : context_.sessions.find_hosts(request.account)) {
-    if (!host->is_owned()) continue;
-    if (const auto info = context_.endpoint.get_info(host->handle)) {
-      location.connections.push_back(
-          {info->id, info->epoch, to_string(info->peer_address), info->smoothed_rtt, info->loss_rate});
-    }
-  }
-  return location;
+  return locate_account(context_, request.account);
+}
+
+ControlReply::Body ControlService::handle_request(const Requester&, const SessionsRequest& request) {
+  return list_sessions(context_, request);
 }
 
 ControlReply::Body ControlService::handle_request(const Requester& requester,

@@ -44,6 +44,7 @@ class ControlService {
   TimePoint get_next_deadline() const { return feed_ ? feed_->get_next_deadline() : kNever; }
   void close_connections(const Reason& reason);
   NodeState get_node_state() const;
+  NodeStatus get_status(const StatusRequest& request) const;
   void collect_metrics(MetricWriter& writer) const;
 
  private:
@@ -84,6 +85,7 @@ class ControlService {
   // Each returns the first reply.
   ControlReply::Body handle_request(const Requester& requester, const StatusRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const LocateRequest& request);
+  ControlReply::Body handle_request(const Requester& requester, const SessionsRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const DisconnectRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const DrainRequest& request);
   ControlReply::Body handle_request(const Requester& requester, const UndrainRequest& request);
@@ -99,6 +101,7 @@ class ControlService {
   Drainer& drainer_;
   MoveOperations& operations_;
   const Disconnector& disconnector_;
+  const TimePoint start_time_ = context_.get_time();
   std::optional<FeedService> feed_;
   std::map<ConnectionHandle, LineChannel> channels_;
   std::map<ConnectionHandle, PeerIdentity> operators_;

@@ -70,6 +70,11 @@ std::string ClusterNode::format_address(AddressKind kind) const {
   return entry == named_addresses.end() ? to_string(get_address(kind)) : entry->second.text;
 }
 
+std::string ClusterNode::format_host() const {
+  const std::string address = format_address(AddressKind::kControl);
+  return address.substr(0, address.rfind(':'));
+}
+
 void ClusterNode::set_address(AddressKind kind, const SocketAddress& address) {
   if (kind == AddressKind::kMetrics) {
     metrics_address = address;

@@ -6,6 +6,7 @@
 #include "hst/endpoint.h"
 #include "hst/metrics.h"
 #include "server/load_sampler.h"
+#include "server/recent_histogram.h"
 
 namespace hst::server {
 
@@ -33,11 +34,13 @@ class OrderLatencyMeter {
       const std::optional<ConnectionInfo> info = endpoint.get_info(batch.handle);
       if (info && info->acknowledged_offset < batch.end_offset) break;
       histogram_.add_sample(now - batch.arrival_time, batch.order_count);
+      recent_histogram_.add_sample(now, now - batch.arrival_time, batch.order_count);
       sampler_.add_orders(now - batch.arrival_time, batch.order_count);
     }
   }
 
   const DurationHistogram& get_histogram() const { return histogram_; }
+  DurationHistogram get_recent_histogram(TimePoint now) const { return recent_histogram_.sum_windows(now); }
   std::optional<Duration> poll_delay(const Endpoint& endpoint, TimePoint now) {
     return sampler_.poll_delay(now, endpoint.get_queue_delay());
   }
@@ -53,6 +56,7 @@ class OrderLatencyMeter {
   Batch open_batch_;
   std::deque<Batch> batches_;  // Oldest first. max_uncommitted_bytes limits their number.
   DurationHistogram histogram_;
+  RecentHistogram recent_histogram_;
   LoadSampler sampler_;
 };
 

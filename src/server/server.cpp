@@ -262,6 +262,8 @@ std::optional<NodeLoad> Server::poll_load() {
   return NodeLoad{*delay, metrics.order_rate.get_rate(get_time())};
 }
 
+NodeStatus Server::get_status() const { return implementation_->control.get_status({}); }
+
 void Server::set_directory(DirectoryState state) {
   implementation_->directory = Directory{std::move(state)};
   implementation_->follow_directory();

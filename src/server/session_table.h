@@ -78,6 +78,8 @@ class SessionTable {
 
   bool is_empty() const { return host_count_ == 0; }
   std::size_t get_count() const { return host_count_; }
+  // Each host keeps its slot. The others are null.
+  std::span<const std::unique_ptr<SessionHost>> get_slots() const { return slots_; }
   auto get_hosts() const {
     return slots_ | std::views::filter([](const auto& slot) { return slot != nullptr; }) |
            std::views::transform([](const auto& slot) -> SessionHost& { return *slot; });

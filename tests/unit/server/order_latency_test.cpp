@@ -35,6 +35,13 @@ TEST_F(OrderLatencyTest, EachOrderCountsItsWaitForTheCommit) {
   EXPECT_THAT(histogram.counts, testing::Contains(3));
   EXPECT_GE(histogram.sum, 3 * 290ms);
   EXPECT_LE(histogram.sum, 3 * 1s);
+
+  const NodeStatus status = get_gateway(0).server->get_status();
+  EXPECT_EQ(status.mean_order_latency, histogram.sum / 3);
+  EXPECT_THAT(status.p99_order_latency,
+              testing::AllOf(testing::Ge(status.mean_order_latency), testing::Le(1s)));
+  run_for(5s);
+  EXPECT_EQ(get_gateway(0).server->get_status().p99_order_latency, 0s);
 }
 
 }  // namespace
