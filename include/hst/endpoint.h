@@ -95,6 +95,7 @@ struct ConnectionInfo {
   // Server: the client has a failover_timeout and the store is replicated, so the state must be recorded.
   bool is_resumable = false;
   bool allows_takeover = false;        // Server: as in ConnectOptions.
+  bool is_arrival_unsettled = false;   // Server: the client or this server has yet to confirm its handoff.
   bool is_handshake_deferred = false;  // Client: an overloaded server has told it to wait.
   double loss_rate = 0;                // Over the last few thousand packets, in both directions.
   // The peer's endpoint has the first written byte, even if its application has not consumed it.

@@ -64,6 +64,8 @@ struct MoveReport {
   std::string_view target;    // Of the last attempt.
   bool is_confirmed = false;  // The target and the client have confirmed the commit.
   bool is_cancelled = false;  // An undrain or the end of the connection came before a commit.
+  // The first attempt started before the handoff that brought the session to this node had settled.
+  bool is_overlapped = false;
   TimePoint activation_time;  // When the session arrived on this node.
   TimePoint request_time;
   TimePoint first_attempt_time = kNever;

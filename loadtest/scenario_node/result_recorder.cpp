@@ -53,9 +53,7 @@ void ResultRecorder::add_move(const MoveReport& report) {
   writer_.add_handoff({.account = std::string{report.account},
                        .cause = report.cause,
                        .outcome = to_request_outcome(report.outcome),
-                       // In the iteration of the activation, the previous source has no confirmation yet.
-                       .is_overlapped = report.cause == MoveCause::kRequest &&
-                                        report.first_attempt_time == report.activation_time,
+                       .is_overlapped = report.cause == MoveCause::kRequest && report.is_overlapped,
                        .is_confirmed = report.is_confirmed,
                        .is_cancelled = report.is_cancelled,
                        .scheduled_unix_ns = to_unix_nanoseconds(scheduled_time),

@@ -39,6 +39,9 @@ class ServerConnection final : public Connection {
   }
 
   ConnectionEpoch get_ownership() const { return {id_, channel_->get_epoch()}; }
+  bool is_arrival_unsettled() const {
+    return unconfirmed_source_ != nullptr || !channel_->get_votes().entry.is_confirmed();
+  }
 
   // --- Durability ---
 

@@ -162,7 +162,10 @@ std::optional<ConnectionInfo> Endpoint::get_info(ConnectionHandle handle) const 
   Connection* connection = implementation_->find_connection(handle);
   if (connection == nullptr) return std::nullopt;
   ConnectionInfo info = connection->get_info();
-  if (const ServerConnection* server = as_server(connection)) info.is_resumable = server->is_resumable();
+  if (const ServerConnection* server = as_server(connection)) {
+    info.is_resumable = server->is_resumable();
+    info.is_arrival_unsettled = server->is_arrival_unsettled();
+  }
   info.allows_takeover = connection->get_peer_capabilities().contains(core::Capability::kTakeover);
   info.request_age = connection->get_request_age();
   if (const auto* client = as_client(connection))

@@ -253,7 +253,11 @@ void HandoffScheduler::start_attempt(const SessionHost& host, Request& request, 
   context_.accounts.handle_attempt(host, request.target.name);
   request.stage = Stage::kAttempting;
   request.start_time = context_.get_time();
-  if (request.attempt_count++ == 0) request.first_attempt_time = context_.get_time();
+  if (request.attempt_count++ > 0) return;
+  request.first_attempt_time = request.start_time;
+  // No confirmation has left yet in the iteration of the activation.
+  request.is_overlapped = request.start_time == host.activation_time ||
+                          context_.endpoint.get_info(host.handle).value().is_arrival_unsettled;
 }
 
 void HandoffScheduler::check_requests() {
@@ -341,6 +345,7 @@ void HandoffScheduler::finish_request(SessionHost& host, const MoveResult& resul
       .is_confirmed = is_confirmed,
       .is_cancelled = request.stage != Stage::kCommitted &&
                       (request.is_cancelled || std::holds_alternative<ConnectionEnded>(result)),
+      .is_overlapped = request.is_overlapped,
       .activation_time = host.activation_time,
       .request_time = request.scheduled_time,
       .first_attempt_time = request.first_attempt_time,

@@ -92,6 +92,7 @@ class HandoffScheduler {
     std::vector<SuspendedPlan> suspended_plans;  // Those before `plan`, oldest first.
     MoveCause cause = MoveCause::kConvergence;   // Of the first requested plan that is not cancelled.
     bool is_cancelled = false;
+    bool is_overlapped = false;  // See MoveReport.
     TimePoint first_attempt_time = kNever;
     std::uint32_t attempt_count = 0;
     int committed_check_count = 0;

@@ -38,5 +38,21 @@ TEST_F(HandoffConfirmationTest, DrainWaitsWhileNeitherPartyHasConfirmed) {
   EXPECT_EQ(get_gateway(0).server->get_pending_move_count(), 1);
 }
 
+TEST_F(HandoffConfirmationTest, MoveOverlapsThePreviousHandoffOnlyUntilTheClientHasConfirmedIt) {
+  start_cluster(2);
+  TestTerminal& terminal = log_on("alice");
+  run_for(1s);
+  get_gateway(0).server->move_sessions({get_gateway(0).get_session("alice").get_id()}, {});
+  run_until([&] { return !get_gateway(0).probe.ends.empty(); });
+  terminal.is_cut_off = true;
+  run_for(20ms);
+  get_gateway(1).server->move_sessions({get_gateway(1).get_session("alice").get_id()}, {});
+  run_for(20ms);
+  terminal.is_cut_off = false;
+  run_until([&] { return !get_gateway(1).probe.move_outcomes.empty(); });
+  EXPECT_EQ(get_gateway(0).probe.overlapped_move_count, 0);
+  EXPECT_EQ(get_gateway(1).probe.overlapped_move_count, 1);
+}
+
 }  // namespace
 }  // namespace hst::server

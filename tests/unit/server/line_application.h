@@ -19,6 +19,7 @@ struct ApplicationProbe {
   std::optional<CloseCause> charged_end_cause;  // A CreditSession that ends with it spends 1000 units.
   std::vector<std::pair<std::string, TimePoint>> attempt_times;  // By account.
   std::vector<std::optional<HandoffOutcome>> move_outcomes;
+  std::size_t overlapped_move_count = 0;
 };
 
 // Its state is the concatenation of all "add" arguments.
@@ -97,6 +98,7 @@ class LineApplication final : public Application {
   void handle_move_report(const MoveReport& report) override {
     probe_.attempt_times.emplace_back(report.account, report.first_attempt_time);
     probe_.move_outcomes.push_back(report.outcome);
+    probe_.overlapped_move_count += report.is_overlapped ? 1 : 0;
   }
 
  private:
