@@ -124,7 +124,7 @@ void Shard::start(TimePoint start_time, bool is_restarted) {
 
 void Shard::run(std::function<void()> ready_callback) {
   ready_callback_ = std::move(ready_callback);
-  context_.loop.post([this] { start_setup_logons(0); });
+  context_.loop.post([this] { start_setup_logons(read_clock()); });
   context_.loop.set_batch_callback(
       [this] { std::ranges::for_each(workloads_, &Workload::submit_due_orders); });
   while (!is_finished_ && !context_.result.is_interrupted) context_.loop.run_once(get_next_order_time());
@@ -136,11 +136,11 @@ void Shard::run(std::function<void()> ready_callback) {
   }
 }
 
-// `credit` is the fraction of a logon that earlier intervals left unused.
-void Shard::start_setup_logons(double credit) {
+// `due_time` is that of the next logon. It follows the clock, so late timers do not lower the rate.
+void Shard::start_setup_logons(TimePoint due_time) {
   std::erase_if(logging_on_, [](const Terminal* terminal) { return !terminal->is_logon_pending(); });
-  for (credit += logon_rate_ * Seconds{kPacingInterval}.count(); credit >= 1 && !waiting_for_logon_.empty();
-       --credit) {
+  const auto interval = std::chrono::round<Duration>(Seconds{1 / logon_rate_});
+  for (; due_time <= context_.loop.get_time() && !waiting_for_logon_.empty(); due_time += interval) {
     Terminal* terminal = waiting_for_logon_.front();
     const Seconds logon_time = kLogonServiceTime + kLogonRoundTrips * terminal->get_class().link.rtt.max;
     if (static_cast<double>(logging_on_.size()) >
@@ -152,7 +152,7 @@ void Shard::start_setup_logons(double credit) {
   }
   if (waiting_for_logon_.empty() && logging_on_.empty()) return ready_callback_();
   context_.loop.add_timer(context_.loop.get_time() + kPacingInterval,
-                          [this, credit] { start_setup_logons(std::min(credit, 1.0)); });
+                          [this, due_time] { start_setup_logons(due_time); });
 }
 
 void Shard::stop_terminals(std::size_t first_index) {

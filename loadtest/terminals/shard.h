@@ -31,7 +31,7 @@ class Shard {
   const history::History& get_history() const { return context_.history; }
 
  private:
-  void start_setup_logons(double credit);
+  void start_setup_logons(TimePoint due_time);
   void stop_terminals(std::size_t first_index);
   TimePoint get_next_order_time() const;
 
