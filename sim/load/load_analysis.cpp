@@ -40,6 +40,7 @@ class Analysis {
   Analysis(const LoadConfig& config, const LoadRecord& record) : config_(config), record_(record) {}
 
   LoadResult compute_result() && {
+    add_logons();
     for (const LoadPhase& phase : record_.phases) {
       add_orders(phase);
       add_handoff_delays(phase);
@@ -58,6 +59,14 @@ class Analysis {
  private:
   static bool contains(const LoadPhase& phase, TimePoint time) {
     return time >= phase.begin.time && time < phase.end.time;
+  }
+
+  // Each logon has one handoff.
+  void add_logons() {
+    result_.traffic["0 logon"].handoff_count = terminals_.size();
+    result_.traffic["0 logon"].packets = record_.logon_packets;
+    for (const TerminalRecord& terminal : terminals_)
+      result_.latencies["0 logon"].push_back(terminal.logon_duration);
   }
 
   void add_orders(const LoadPhase& phase) {
@@ -223,6 +232,11 @@ class Analysis {
       if (order == terminal.orders.end()) continue;
       for (const std::string& group : {config_.classes[terminal.class_index].name, std::string("all")})
         result_.latencies["failover_delay " + group].push_back(get_excess_latency(terminal, *order));
+      const auto& [final_offset_time, resume_time] = terminal.failover;
+      if (order->answer_time == kNever || resume_time == kNever) continue;
+      result_.latencies["failover_step 1 final offset"].push_back(final_offset_time - order->scheduled_time);
+      result_.latencies["failover_step 2 resume"].push_back(resume_time - final_offset_time);
+      result_.latencies["failover_step 3 reply"].push_back(order->answer_time - resume_time);
     }
   }
 

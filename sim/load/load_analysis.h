@@ -28,6 +28,7 @@ struct LoadRecord {
   static constexpr Duration kSampleInterval = 250ms;
 
   LoadHistory history;
+  std::map<std::string, PacketCount> logon_packets;
   std::vector<LoadSample> samples;
   // The first is the steady one, and the last two are the fault and the tail. Each has whole sample
   // intervals.

@@ -23,6 +23,12 @@ struct HandoffWindow {
   TimePoint end_time = kNever;
 };
 
+// Of a terminal's first failover.
+struct FailoverRecord {
+  TimePoint final_offset_time = kNever;
+  TimePoint resume_time = kNever;
+};
+
 struct TerminalRecord {
   std::size_t index = 0;  // Its account starts with it. Within a class, the order rate falls with it.
   std::size_t class_index = 0;
@@ -32,8 +38,10 @@ struct TerminalRecord {
   double report_rate = 0;
   HostIndex gateway = kAnyHost;  // That of the last activation.
   bool is_connected = false;
+  Duration logon_duration{};
   std::vector<OrderRecord> orders;
   std::vector<HandoffWindow> handoffs;
+  FailoverRecord failover;
 };
 
 struct MoveRecord {

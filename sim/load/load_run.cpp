@@ -51,7 +51,9 @@ class LoadRun {
 
   LoadResult run_phases() {
     start_nodes();
+    if (classifier_) classifier_->take_counts();
     log_on_terminals();
+    if (classifier_) record_.logon_packets = classifier_->take_counts();
     if (config_.ejects_slow_gateways) start_controller();
     set_loss(0);
     for (Host* host : terminal_hosts_)
@@ -302,12 +304,10 @@ class LoadRun {
 
   bool is_draining() const {
     return record_.drain_time != kNever && simulation_.get_time() < record_.drain_time + kMaxWait &&
-           std::ranges::any_of(
-               get_drained_gateways(),
-               [](const Host* gateway) {
-                 const Server& server = get_server(*gateway);
-                 return server.get_connection_count() + server.get_pending_move_count() > 0;
-               });
+           std::ranges::any_of(get_drained_gateways(), [](const Host* gateway) {
+             const Server& server = get_server(*gateway);
+             return server.get_connection_count() + server.get_pending_move_count() > 0;
+           });
   }
 
   void run_phase(std::string name, Duration duration) {

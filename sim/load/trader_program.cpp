@@ -29,6 +29,7 @@ void Trader::handle_event(const ConnectorEvent& event) {
       Overloaded{[&](const Readable&) { read_replies(); }, [&](const Writable&) { write_output(); },
                  [&](const Connected&) {
                    record_.is_connected = true;
+                   record_.logon_duration = scheduler_.get_time() - start_time_;
                    ++history_.connected_count;
                  },
                  [&](const HandoffPreparing&) { handle_preparation(); },
@@ -39,7 +40,13 @@ void Trader::handle_event(const ConnectorEvent& event) {
                    history_.aborted_count += is_retry_expected_;
                  },
                  [&](const Closed&) { read_replies(); },
+                 [&](const Resumed&) {
+                   record_.failover.resume_time =
+                       std::min(record_.failover.resume_time, scheduler_.get_time());
+                 },
                  [&](const FinalOffsetResolved&) {
+                   TimePoint& time = record_.failover.final_offset_time;
+                   time = std::min(time, scheduler_.get_time());
                    ++(connector_.resume() == Status::kOk ? history_.failover_count : history_.failure_count);
                  },
                  [](const auto&) {}},

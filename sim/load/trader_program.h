@@ -28,6 +28,7 @@ class Trader {
 
   Process& process_;
   Scheduler& scheduler_ = process_.get_environment().scheduler;
+  const TimePoint start_time_ = scheduler_.get_time();
   const LoadConfig& config_;
   LoadHistory& history_;
   TerminalRecord& record_;
