@@ -20,22 +20,13 @@ class TlsHandshake final : public Handshake {
  public:
   // A client has a `server_name`, which may be the empty string; a server has none.
   TlsHandshake(SSL_CTX& context, RevokedKeys revoked_keys, std::optional<std::string> server_name)
-      : ssl_(SSL_new(&context)),
-        revoked_keys_(std::move(revoked_keys)),
-        server_name_(std::move(server_name)) {
-    BIO* input = BIO_new(BIO_s_mem());
-    BIO* output = BIO_new(BIO_s_mem());
-    HST_CHECK(ssl_ && input && output && SSL_set_app_data(ssl_.get(), this),
-              "cannot allocate a handshake: {}", take_openssl_error());
-    SSL_set_bio(ssl_.get(), input, output);
-    if (server_name_) {
-      SSL_set_connect_state(ssl_.get());
-    } else {
-      SSL_set_accept_state(ssl_.get());
-    }
+      : context_(&context), revoked_keys_(std::move(revoked_keys)), server_name_(std::move(server_name)) {
+    SSL_CTX_up_ref(&context);
   }
 
+  // A server's first call may run on a worker thread, so it does all the work that can precede Finished.
   Progress advance(ByteView input, Bytes& output) override {
+    if (!ssl_) create_connection();
     ERR_clear_error();  // SSL_get_error would report an unrelated entry of this thread's queue.
     std::size_t written_size = 0;
     HST_CHECK(
@@ -48,10 +39,14 @@ class TlsHandshake final : public Handshake {
     output.insert(output.end(), flight.begin(), flight.end());
     BIO_reset(output_buffer);
 
-    if (error == SSL_ERROR_WANT_READ) return Incomplete{};
+    if (error == SSL_ERROR_WANT_READ) {
+      if (!server_name_ && !secret_ && !flight.empty()) try_export_secret();
+      return Incomplete{};
+    }
     if (error == SSL_ERROR_NONE) {
+      HST_CHECK(secret_ || try_export_secret(), "the TLS exporter failed: {}", take_openssl_error());
       const bool has_used_key = SSL_session_reused(ssl_.get()) == 1;
-      return Complete{export_secret(), std::move(has_used_key ? pre_shared_key_.value().peer : peer_),
+      return Complete{*secret_, std::move(has_used_key ? pre_shared_key_.value().peer : peer_),
                       std::move(peer_parameters_), has_used_key};
     }
     return Failed{rejection_reason_.value_or("TLS handshake failed: " + take_openssl_error())};
@@ -100,6 +95,20 @@ class TlsHandshake final : public Handshake {
   }
 
  private:
+  void create_connection() {
+    ssl_.reset(SSL_new(context_.get()));
+    BIO* input = BIO_new(BIO_s_mem());
+    BIO* output = BIO_new(BIO_s_mem());
+    HST_CHECK(ssl_ && input && output && SSL_set_app_data(ssl_.get(), this),
+              "cannot allocate a handshake: {}", take_openssl_error());
+    SSL_set_bio(ssl_.get(), input, output);
+    if (server_name_) {
+      SSL_set_connect_state(ssl_.get());
+    } else {
+      SSL_set_accept_state(ssl_.get());
+    }
+  }
+
   // A server whose certificate is unknown may be a revoked one.
   bool may_be_revoked(const PeerIdentity& peer) const {
     if (!revoked_keys_ || peer.role == PeerRole::kAnonymous) return false;
@@ -153,18 +162,21 @@ class TlsHandshake final : public Handshake {
     return true;
   }
 
-  Secret export_secret() const {
-    Secret secret;
-    HST_CHECK(SSL_export_keying_material(ssl_.get(), secret.data(), secret.size(), kExporterLabel.data(),
-                                         kExporterLabel.size(), nullptr, 0, 0) == 1,
-              "the TLS exporter failed: {}", take_openssl_error());
-    return secret;
+  // It fails until the server has sent its Finished, as after a HelloRetryRequest.
+  bool try_export_secret() {
+    Erasing<Secret> secret{};
+    if (SSL_export_keying_material(ssl_.get(), secret.data(), secret.size(), kExporterLabel.data(),
+                                   kExporterLabel.size(), nullptr, 0, 0) == 1)
+      secret_ = secret;
+    return secret_.has_value();
   }
 
+  OpenSslPointer<SSL_CTX> context_;
   OpenSslPointer<SSL> ssl_;
   RevokedKeys revoked_keys_;
   std::optional<std::string> server_name_;
   PeerIdentity peer_;
+  std::optional<Erasing<Secret>> secret_;
   std::optional<PreSharedKey> pre_shared_key_;
   Bytes local_parameters_;
   Bytes peer_parameters_;

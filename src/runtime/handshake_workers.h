@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include <algorithm>
 #include <vector>
 
 #include "hst/event_loop.h"
@@ -17,24 +18,25 @@ class HandshakeWorkers {
   explicit HandshakeWorkers(EventLoop& loop) : loop_(loop) {}
 
   bool try_run(const std::function<void()>& task, const std::function<void()>& completion) {
-    for (Worker& worker : workers_) {
-      if (worker.task_count == kMaxTaskCount) continue;
-      ++worker.task_count;
-      worker.thread.post_task([this, &worker, task, completion] {
-        task();
-        loop_.post([&worker, completion] {
-          --worker.task_count;
-          completion();
-        });
+    // Each wake-up costs the loop a system call, so a worker gets several tasks before the next gets any.
+    const auto worker = std::ranges::min_element(
+        workers_, {}, [](const Worker& candidate) { return candidate.task_count / kGroupSize; });
+    if (worker == workers_.end() || worker->task_count == kMaxTaskCount) return false;
+    ++worker->task_count;
+    worker->thread.post_task([this, worker, task, completion] {
+      task();
+      loop_.post([worker, completion] {
+        --worker->task_count;
+        completion();
       });
-      return true;
-    }
-    return false;
+    });
+    return true;
   }
 
  private:
   // Enough to stay busy during one loop iteration. A longer queue belongs in the endpoint, which can shed it.
-  static constexpr std::size_t kMaxTaskCount = 4;
+  static constexpr std::size_t kMaxTaskCount = 16;
+  static constexpr std::size_t kGroupSize = 4;
   static constexpr std::size_t kWorkerCount = 3;
 
   struct Worker {
