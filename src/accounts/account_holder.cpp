@@ -28,10 +28,10 @@ OwnershipId make_ownership_id(const RowReference& row) { return {kAccountConnect
 
 // Also fences the row if the owner of `log` has been silent for too long for `failover_timeout`.
 DeliveryAnswer query_row(HeldLog& log, const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
-                         Duration failover_timeout) {
+                         Duration failover_timeout, const Successor* successor = nullptr) {
   return failover_timeout == kInfiniteFailoverTimeout
              ? log.answer_query(key, positions, QueryKind::kProbe, {})
-             : log.answer_query(key, positions, QueryKind::kFenceIfSilent, failover_timeout);
+             : log.answer_query(key, positions, QueryKind::kFenceIfSilent, failover_timeout, successor);
 }
 
 }  // namespace
@@ -145,7 +145,7 @@ std::optional<ClaimReply> AccountHolder::serve_row(const std::string& claimant_n
     return make_claim_reply(claim, ClaimResult::kRedirected, epoch, reference.member_names);
 
   if (!table.is_fenced(key)) {
-    query_row(log, key, {}, claim.failover_timeout);
+    query_row(log, key, {}, claim.failover_timeout, &claim.successor);
     return make_claim_reply(claim, log.has_proposal(key) ? ClaimResult::kPending : ClaimResult::kRedirected,
                             epoch, reference.member_names);
   }

@@ -124,7 +124,7 @@ bool HeldLog::is_renewal_due() const {
 }
 
 DeliveryAnswer HeldLog::answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
-                                     QueryKind query, Duration failover_timeout) {
+                                     QueryKind query, Duration failover_timeout, const Successor* successor) {
   const DeliveryAnswer answer = table_.get_answer(key, positions);
   if (answer.state != DeliveryState::kPending) return answer;
   owner_monitor_.handle_query(failover_timeout);
@@ -135,7 +135,8 @@ DeliveryAnswer HeldLog::answer_query(const OwnershipKey& key, DeliveryStore::Obs
   if (query == QueryKind::kFence ||
       (query == QueryKind::kFenceIfSilent &&
        owner_monitor_.is_lost(owner_monitor_.get_required_silence(failover_timeout)))) {
-    add_proposal({key, FenceCommand{key}, /*requires_silent_owner=*/query == QueryKind::kFenceIfSilent});
+    add_proposal({key, successor ? Command(ResumeCommand{key, {}, *successor}) : FenceCommand{key},
+                  /*requires_silent_owner=*/query == QueryKind::kFenceIfSilent});
   }
   return answer;
 }
@@ -144,9 +145,15 @@ void HeldLog::propose_command(const Command& command) {
   const auto* fence = std::get_if<FenceCommand>(&command);
   if (fence && !table_.is_fenced(fence->ownership)) add_proposal({fence->ownership, command});
   const auto* resume = std::get_if<ResumeCommand>(&command);
-  if (resume && table_.can_apply_resume(*resume)) add_proposal({resume->ownership, command});
+  if (resume && (table_.can_apply_resume(*resume) || needs_fence(*resume)))
+    add_proposal({resume->ownership, command});
   const auto* retire = std::get_if<RetireCommand>(&command);
   if (retire && table_.has_account_state(retire->ownership.epoch)) add_proposal({retire->ownership, command});
+}
+
+bool HeldLog::needs_fence(const ResumeCommand& resume) const {
+  return resume.ownership.connection == kAccountConnection && table_.find_row(resume.ownership) &&
+         !table_.is_fenced(resume.ownership);
 }
 
 void HeldLog::handle_proposal(const Command& command) {
@@ -421,7 +428,11 @@ void HeldLog::append_proposals(Leader& leader) {
   // No fence precedes the seal: after a loss of entries, it would turn a wrong offset into an answer.
   if (is_seal_due()) return leader.append_command(SealCommand{consensus_->may_lack_entries()});
   if (consensus_->may_lack_entries()) return;  // One of them may be a resume.
-  for (const ProposalQueue::Item& item : proposals_.take_unsent()) leader.append_command(item.command);
+  for (const ProposalQueue::Item& item : proposals_.take_unsent()) {
+    const auto* resume = std::get_if<ResumeCommand>(&item.command);
+    if (resume && needs_fence(*resume)) leader.append_command(FenceCommand{item.ownership});
+    leader.append_command(item.command);
+  }
   if (auto members = is_close_due() ? poll_next_members(*next_members_) : std::nullopt)
     leader.append_command(make_close_command(*std::move(members)));
 }

@@ -81,8 +81,10 @@ class HeldLog {
   void force_quorum(const std::vector<std::string>& running_nodes);
 
   // As in ReplicatedStore.
+  // An account's `successor`, if there is one, commits together with the fence.
   DeliveryAnswer answer_query(const OwnershipKey& key, DeliveryStore::ObservedPositions positions,
-                              QueryKind query, Duration failover_timeout);
+                              QueryKind query, Duration failover_timeout,
+                              const Successor* successor = nullptr);
   // `command` concerns one row. An OwnershipNotice follows if it commits; otherwise call it again.
   void propose_command(const Command& command);
   // Whether a fault beyond P6 may have removed committed entries, so that no row can get a successor.
@@ -116,6 +118,7 @@ class HeldLog {
   bool is_renewal_due() const;
   Poll make_inquiry() const { return {get_replica().get_header(), get_replica().get_progress(), {}}; }
 
+  bool needs_fence(const ResumeCommand& resume) const;
   void add_proposal(ProposalQueue::Item item);
   void handle_proposal(const Command& command);
   void exchange_owner_report(Peer& sender, const Message& message);

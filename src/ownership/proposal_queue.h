@@ -8,7 +8,7 @@
 
 namespace hst::replication {
 
-// It keeps one proposal for each ownership. That suffices: a resume follows the commit of its fence, and a
+// It keeps one proposal for each ownership. That suffices: a resume follows or includes its fence, and a
 // proposer repeats its proposal for as long as it needs it.
 class ProposalQueue {
  public:

@@ -74,6 +74,18 @@ TEST(AccountMoveTest, SlowLinkCarriesALargeStateOnce) {
   EXPECT_LT(cluster.get_process(0).sent_size - initial_size, 2 * kStateSize);
 }
 
+TEST(AccountMoveTest, ClaimOfASilentOwnersAccountTakesOneCommit) {
+  constexpr Duration kSyncDelay = 50ms;
+  for (const std::size_t slot : {1, 2}) {
+    AccountMoveFixture fixture({});
+    TestCluster& cluster = fixture.cluster;
+    cluster.kill_node(0);
+    cluster.run_for(5s);
+    for (const std::size_t index : {1, 2}) cluster.set_sync_delay(index, kSyncDelay);
+    EXPECT_TRUE(fixture.claim_account(fixture.group.members[slot], kSyncDelay * 3 / 2));
+  }
+}
+
 // Node 0 owns `account_count` further accounts, and a distant node has just claimed all of them.
 class ManyAccountsFixture : public AccountMoveFixture {
  public:
