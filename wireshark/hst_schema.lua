@@ -83,7 +83,7 @@ return {
     [0x83] = "STATUS_REPLY" .. QUESTION .. " result:result end_offset mac:mac",
     [0x84] = "GROUP_QUERY" .. QUESTION .. " kind:query_kind failover_timeout_us group_version member_index"
       .. " mac:mac",
-    [0x85] = "GROUP_REPLY" .. QUESTION .. " queried_version member_index result:result end_offset" .. GROUP
+    [0x85] = "GROUP_REPLY" .. QUESTION .. " group_version member_index result:result end_offset" .. GROUP
       .. " mac:mac",
     [0x86] = "BUSY client_route token:token retry_delay_us mac:mac",
     [0x87] = "TAKEOVER_QUERY" .. QUESTION .. " ticket_epoch mac:mac",

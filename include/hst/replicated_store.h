@@ -223,6 +223,8 @@ class ReplicatedStore : public DeliveryStore {
   // Whether this node has had a message from the owner of that log within `max_age`. Those of an owner that
   // has ceased to answer this node do not count.
   virtual bool is_owner_active(Incarnation /*log*/, Duration /*max_age*/) const { return false; }
+  // How long the owner of that log has left this node's request unanswered.
+  virtual Duration get_owner_silence(Incarnation /*log*/) const { return {}; }
   // Fences the predecessor and commits its successor. Of all granted requests for one predecessor, at most
   // one ever has a committed activation. Idempotent.
   virtual ResumeResult request_resume(const ResumeRequest& request) = 0;

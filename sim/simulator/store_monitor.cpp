@@ -106,6 +106,7 @@ class MonitoredReplicatedStore final : public MonitoredStore<ReplicatedStore> {
   void locate_log(Incarnation log, std::uint64_t group_version) override {
     store_.locate_log(log, group_version);
   }
+  Duration get_owner_silence(Incarnation log) const override { return store_.get_owner_silence(log); }
   bool is_owner_active(Incarnation log, Duration max_age) const override {
     return store_.is_owner_active(log, max_age);
   }

@@ -124,7 +124,7 @@ void ClientConnection::handle_cleartext_packet(const GroupReplyPacket& packet) {
   if (takeover_) return takeover_->handle_reply(packet);
   if (!resolver_ && failover_ && failover_->handle_reply(packet)) return;
   if (handle_query_reply(packet) && failover_ && packet.state == DeliveryState::kPending)
-    failover_->handle_verdict(packet.end_offset == GroupReplyPacket::kOwnerIsActive);
+    failover_->handle_pending_reply(packet);
 }
 
 void ClientConnection::handle_datagram(const SocketAddress& /*source*/, ByteView datagram) {

@@ -84,7 +84,8 @@ void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start
       base_timeout * static_cast<Duration::rep>(attempt_ ? attempt_->index * attempt_->index + 1 : 1);
   const Duration queue_delay =
       std::max({rtt, stream.get_rtt(), stream.get_latest_rtt()}) - stream.get_min_rtt();
-  const auto query = suspicion_.poll_query(context_.now, {silence_start_time, timeout, queue_delay});
+  const auto query = suspicion_.poll_query(
+      context_.now, {silence_start_time, timeout, queue_delay, owner->get_group().members.size() - 1});
   if (!query) return;
   const QueryKind kind = query->is_fence ? QueryKind::kFenceIfSilent : QueryKind::kProbe;
   if (query->rotation) return owner->query_member(context_, *query->rotation, kind, timeout);
@@ -92,6 +93,13 @@ void Failover::monitor_owner(const PossibleOwner* owner, TimePoint silence_start
   if (query->is_first_confirmed_fence && !stream.is_path_lossy())
     return owner->query_best_member(context_, kind, timeout);
   owner->query_group(context_, kind, timeout);
+}
+
+void Failover::handle_pending_reply(const GroupReplyPacket& reply) {
+  using enum Suspicion::Verdict;
+  suspicion_.handle_verdict(context_.now, reply.end_offset == GroupReplyPacket::kOwnerIsActive ? kActive
+                                          : reply.end_offset == GroupReplyPacket::kOwnerIsLost ? kLost
+                                                                                               : kSilent);
 }
 
 void Failover::prepare_resume(const PossibleOwner& owner, const ResumePoint& point) {

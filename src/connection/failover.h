@@ -71,7 +71,7 @@ class Failover {
 
   // `silence_start_time` is kNever while `owner` answers.
   void monitor_owner(const PossibleOwner* owner, TimePoint silence_start_time, const Stream& stream);
-  void handle_verdict(bool is_owner_active) { suspicion_.handle_verdict(context_.now, is_owner_active); }
+  void handle_pending_reply(const GroupReplyPacket& reply);
   const Suspicion& get_suspicion() const { return suspicion_; }
   // Requires a confirmed suspicion. Starts the handshake of a resume at `point`, unless it has recently
   // started one.

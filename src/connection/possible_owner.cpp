@@ -134,9 +134,9 @@ bool PossibleOwner::handle_reply(const StatusReplyPacket& reply) {
 
 bool PossibleOwner::handle_reply(const GroupReplyPacket& reply) {
   if (!is_own_reply(reply)) return false;
-  if (reply.queried_version == group_.version && reply.member_index < group_.members.size())
-    responsive_members_.set(reply.member_index);
   update_group(reply.newer_group);
+  if (reply.group_version == group_.version && reply.member_index < group_.members.size())
+    responsive_members_.set(reply.member_index);
   record_answer({reply.state, reply.end_offset});
   return true;
 }

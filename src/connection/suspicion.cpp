@@ -17,10 +17,11 @@ std::optional<Suspicion::Query> Suspicion::poll_query(TimePoint now, const Silen
   if (last_query_time_ < silence.start_time + silence.timeout / 2) handle_answering_owner();
   std::optional<Query> query;
   if (now >= get_query_time(silence)) {
-    const bool had_sent_fence = std::exchange(has_sent_fence_, now >= silence.start_time + silence.timeout);
+    const bool had_sent_fence = std::exchange(has_sent_fence_, now >= get_fence_time(silence));
     query = {has_sent_fence_, should_back_off(silence) ? std::optional(rotation_++) : std::nullopt,
              is_confirmed() && !had_sent_fence};
     last_query_time_ = now;
+    awaited_verdict_count_ = static_cast<std::uint8_t>(silence.member_count);
     if (verdict_ == Verdict::kActive) verdict_ = Verdict::kNone;
   }
   is_pacing_owner_queries_ = last_query_time_ != TimePoint::min() || should_back_off(silence);
@@ -31,14 +32,23 @@ std::optional<Suspicion::Query> Suspicion::poll_query(TimePoint now, const Silen
 void Suspicion::handle_answering_owner() {
   false_suspicion_time_ = std::max(false_suspicion_time_, last_query_time_);
   last_query_time_ = TimePoint::min();
-  deadline_ = kNever;
+  deadline_ = loss_time_ = kNever;
+  awaited_verdict_count_ = 0;
   verdict_ = Verdict::kNone;
   has_sent_fence_ = is_pacing_owner_queries_ = false;
 }
 
-void Suspicion::handle_verdict(TimePoint now, bool is_owner_active) {
-  if (is_owner_active) false_suspicion_time_ = now;
-  if (verdict_ != Verdict::kActive) verdict_ = is_owner_active ? Verdict::kActive : Verdict::kSilent;
+void Suspicion::handle_verdict(TimePoint now, Verdict verdict) {
+  if (verdict == Verdict::kActive) false_suspicion_time_ = now;
+  // The first reply alone would send all clients to the nearest member.
+  if (verdict == Verdict::kLost && awaited_verdict_count_ > 0 && --awaited_verdict_count_ == 0)
+    loss_time_ = std::min(loss_time_, std::max(now, last_query_time_ + 1ns));
+  if (verdict_ != Verdict::kActive) verdict_ = std::min(verdict, Verdict::kSilent);
+}
+
+// A client that notices the failure late need not measure the timeout again.
+TimePoint Suspicion::get_fence_time(const Silence& silence) const {
+  return std::min(silence.start_time + silence.timeout, loss_time_);
 }
 
 bool Suspicion::should_back_off(const Silence& silence) const {
@@ -52,7 +62,7 @@ bool Suspicion::should_back_off(const Silence& silence) const {
 TimePoint Suspicion::get_query_time(const Silence& silence) const {
   // The probes let the members check the owner during the second half of the timeout.
   const TimePoint probe_time = silence.start_time + silence.timeout / 2;
-  const TimePoint fence_time = silence.start_time + silence.timeout;
+  const TimePoint fence_time = get_fence_time(silence);
   if (should_back_off(silence)) {
     if (last_query_time_ < fence_time) return fence_time;
     return last_query_time_ + std::min(last_query_time_ - probe_time, kMaxQueryInterval);

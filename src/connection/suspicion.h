@@ -13,10 +13,13 @@ namespace hst::core {
 // failed, because a member has one verdict for all clients of that owner.
 class Suspicion {
  public:
+  // Of a member, about the owner. See GroupReplyPacket.
+  enum class Verdict : std::uint8_t { kNone, kActive, kSilent, kLost };
   struct Silence {
     TimePoint start_time;
-    Duration timeout;      // After it, the members may fence the owner.
-    Duration queue_delay;  // On the path to the owner.
+    Duration timeout;              // After it, the members may fence the owner.
+    Duration queue_delay;          // On the path to the owner.
+    std::size_t member_count = 0;  // Without the owner.
   };
   struct Query {
     bool is_fence = false;
@@ -28,8 +31,7 @@ class Suspicion {
   // Call one of these two whenever the time or the silence may have changed.
   std::optional<Query> poll_query(TimePoint now, const Silence& silence);
   void handle_answering_owner();
-  // A member's reply says whether it has just heard the owner.
-  void handle_verdict(TimePoint now, bool is_owner_active);
+  void handle_verdict(TimePoint now, Verdict verdict);
 
   // Whether the timeout has passed, and a member misses the owner too.
   bool is_confirmed() const { return has_sent_fence_ && verdict_ == Verdict::kSilent; }
@@ -41,15 +43,16 @@ class Suspicion {
   TimePoint get_deadline() const { return deadline_; }
 
  private:
-  enum class Verdict : std::uint8_t { kNone, kActive, kSilent };
-
+  TimePoint get_fence_time(const Silence& silence) const;
   bool should_back_off(const Silence& silence) const;
   TimePoint get_query_time(const Silence& silence) const;
 
   TimePoint last_query_time_ = TimePoint::min();  // In the present silence.
   TimePoint false_suspicion_time_ = TimePoint::min();
   TimePoint deadline_ = kNever;
-  Verdict verdict_ = Verdict::kNone;  // kActive prevails, and lasts until the next query.
+  TimePoint loss_time_ = kNever;            // When all members had answered one query with kLost.
+  Verdict verdict_ = Verdict::kNone;        // Never kLost. kActive prevails, and lasts until the next query.
+  std::uint8_t awaited_verdict_count_ = 0;  // The members that have not answered the last query with kLost.
   std::uint8_t rotation_ = 0;
   bool has_sent_fence_ = false;
   bool is_pacing_owner_queries_ = false;

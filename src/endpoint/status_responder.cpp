@@ -54,10 +54,15 @@ void StatusResponder::handle_query(const SocketAddress& source, const GroupQuery
   if (!key) return;
   const PendingQuery pending{source, query, *key};
   const DeliveryAnswer answer = find_answer(query.question, select_query_kind(query), query.failover_timeout);
-  send_reply(pending, answer);
-  if (answer.state != DeliveryState::kPending || query.kind == QueryKind::kProbe) return;
+  if (answer.state != DeliveryState::kPending || query.kind == QueryKind::kProbe)
+    return send_reply(pending, answer);
   expire_pending_queries();
-  pending_queries_[get_ownership(query.question)] = pending;
+  const bool is_first = pending_queries_.insert_or_assign(get_ownership(query.question), pending).second;
+  // The fence is one commit away, and a datagram is the largest cost of a query.
+  const bool is_answer_imminent = is_first && query.kind == QueryKind::kFenceIfSilent &&
+                                  context_.recorder.get_replicated_store()->get_owner_silence(
+                                      query.question.incarnation) >= query.failover_timeout / 2;
+  if (!is_answer_imminent) send_reply(pending, answer);
 }
 
 void StatusResponder::handle_query(const SocketAddress& source, const TakeoverQueryPacket& query) {
@@ -158,12 +163,22 @@ void StatusResponder::send_reply(const PendingQuery& pending, const DeliveryAnsw
   GroupReplyPacket reply{query.question, query.group_version, query.member_index, answer.state,
                          answer.end_offset};
   const ReplicatedStore& store = *context_.recorder.get_replicated_store();
-  if (answer.state == DeliveryState::kPending &&
-      store.is_owner_active(query.question.incarnation, query.failover_timeout / 3))
-    reply.end_offset = GroupReplyPacket::kOwnerIsActive;
+  if (answer.state == DeliveryState::kPending && query.failover_timeout > 0s) {
+    if (store.is_owner_active(query.question.incarnation, query.failover_timeout / 3)) {
+      reply.end_offset = GroupReplyPacket::kOwnerIsActive;
+    } else if (store.get_owner_silence(query.question.incarnation) >= query.failover_timeout) {
+      reply.end_offset = GroupReplyPacket::kOwnerIsLost;
+    }
+  }
   const LogGroup* group = store.find_group(query.question.incarnation);
-  if (group != nullptr && group->version > query.group_version)
+  if (group != nullptr && group->version > query.group_version) {
     reply.newer_group = select_member_addresses(context_.config, *group, pending.source);
+    reply.group_version = group->version;
+    // A node that is no member gets the index after the last.
+    const std::string& name = context_.find_local_group()->members.front().name;
+    reply.member_index = static_cast<std::uint8_t>(std::ranges::find(group->members, name, &LogMember::name) -
+                                                   group->members.begin());
+  }
   context_.send_cleartext(pending.source, encode_with_mac(pending.key, reply));
   ++context_.statistics.status_queries_answered;
 }

@@ -552,6 +552,11 @@ bool ReplicatedLog::is_owner_active(Incarnation log, Duration max_age) const {
   return held_log != nullptr && held_log->is_owner_active(max_age);
 }
 
+Duration ReplicatedLog::get_owner_silence(Incarnation log) const {
+  const HeldLog* held_log = implementation_->registry.find_log(log);
+  return held_log ? implementation_->peers.get_silence(held_log->get_group().get_member(kOwnerSlot)) : 0s;
+}
+
 TakeoverResult ReplicatedLog::request_takeover(const TakeoverRequest& request) {
   return implementation_->takeovers.request_takeover(request);
 }

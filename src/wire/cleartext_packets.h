@@ -110,14 +110,16 @@ struct GroupReplyPacket {
   static constexpr std::uint8_t kType = 0x85;
   // As the `end_offset` of a pending answer: the sender has just had a message from the owner.
   static constexpr StreamOffset kOwnerIsActive{1};
+  // Likewise: the owner has been silent to the sender for the query's `failover_timeout`.
+  static constexpr StreamOffset kOwnerIsLost{2};
   StatusQuestion question;
-  std::uint64_t queried_version = 0;
-  std::uint8_t member_index = 0;
+  std::uint64_t group_version = 0;  // That of `newer_group` if it has members, and otherwise the query's.
+  std::uint8_t member_index = 0;    // Of the sender, in that version.
   DeliveryState state{};
   StreamOffset end_offset;
   LogGroup newer_group;  // Without members, unless the sender knows a later version.
   MacField mac{};
-  HST_WIRE_FIELDS(question, queried_version, member_index, state, end_offset, newer_group, mac)
+  HST_WIRE_FIELDS(question, group_version, member_index, state, end_offset, newer_group, mac)
 };
 
 // To a member of a log group, about a fenced ownership. The question's challenge identifies the requester.

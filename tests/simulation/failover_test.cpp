@@ -79,6 +79,26 @@ TEST(FailoverTest, ClientTradesAgainWithinTheTimeoutAndFourRtts) {
   }
 }
 
+// The dead owner's log gets a new member during these pauses.
+TEST(FailoverTest, ClientThatWritesLateWaitsForHalfOfTheTimeout) {
+  constexpr Duration kTimeout = 500ms;
+  for (Duration pause = 1500ms; pause < 3s; pause += 100ms) {
+    SCOPED_TRACE(pause / 1ms);
+    TestbedConfig config = make_replicated_config(kTimeout);
+    config.server_count = 5;
+    Testbed testbed(config);
+    Host& other_client = testbed.add_client({}, {.delay = kRtt / 2});
+    testbed.open_connection(other_client, testbed.source, make_order_workload(200, 2ms)).allow_failure();
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(2, pause));
+    testbed.run_for(100ms);
+    history.allow_failure();
+    testbed.source.kill_process();
+    testbed.run_for(1s);
+    EXPECT_LE(to_seconds(measure_max_delay(testbed, history)), to_seconds(kTimeout / 2 + 3 * kRtt + 10ms));
+    EXPECT_EQ(history.get_resume_count(), 1U);
+  }
+}
+
 TEST(FailoverTest, SlowHandshakesBetweenServersDoNotDelayALaterFailover) {
   TestbedConfig config = make_replicated_config();
   config.server_link.delay = 200ms;
