@@ -304,10 +304,12 @@ class LoadRun {
 
   bool is_draining() const {
     return record_.drain_time != kNever && simulation_.get_time() < record_.drain_time + kMaxWait &&
-           std::ranges::any_of(get_drained_gateways(), [](const Host* gateway) {
-             const Server& server = get_server(*gateway);
-             return server.get_connection_count() + server.get_pending_move_count() > 0;
-           });
+           std::ranges::any_of(
+               get_drained_gateways(),
+               [](const Host* gateway) {
+                 const Server& server = get_server(*gateway);
+                 return server.get_connection_count() + server.get_pending_move_count() > 0;
+               });
   }
 
   void run_phase(std::string name, Duration duration) {
