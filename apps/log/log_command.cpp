@@ -38,7 +38,8 @@ int print_node_log(const ClusterNode& node, std::string_view account, RecordPrin
     const LogPayload payload = parse_log_payload(record.payload).value_or(LogPayload{});
     if (!account.empty() && payload.account != account) return;
     printer.print_record({payload.account, payload.stream_bytes, record.connection, record.epoch,
-                          record.begin_offset, record.end_offset, record.incarnation, record.commit_time});
+                          record.begin_offset, record.end_offset, record.incarnation, record.commit_time,
+                          payload.message});
     if (printer.get_output().is_full()) printer.get_output().write_buffer();
   });
   printer.get_output().write_buffer();

@@ -39,7 +39,14 @@ void RecordPrinter::print_record(const FeedRecord& record) {
     line_.append(std::string_view{record.begin_offset == StreamOffset{} ? " logon" : " empty"});
   } else {
     fmt::format_to(fmt::appender(line_), " account={:?}", record.account);
-    if (application_ == ApplicationKind::kOrders) append_orders(record.data);
+    if (const std::optional<MessageHeader>& message = record.message) {
+      fmt::format_to(fmt::appender(line_), " sender={:?} sequence={}", message->sender,
+                     message->sequence_number);
+      if (message->return_reason)
+        append_text(FMT_COMPILE(" returned={}"), to_string(*message->return_reason));
+    } else if (application_ == ApplicationKind::kOrders) {
+      append_orders(record.data);
+    }
     if (format_ == RecordFormat::kLineWithData)
       fmt::format_to(fmt::appender(line_), " data={:02x}", fmt::join(record.data, ""));
   }

@@ -6,7 +6,9 @@
 #include <string>
 #include <vector>
 
+#include "hst/error.h"
 #include "hst/mailbox.h"
+#include "hst/message.h"
 #include "hst/types.h"
 
 namespace hst {
@@ -47,6 +49,12 @@ class Account {
   // The last call on an activated object: the account has moved, or its uncommitted changes are void. Its
   // changes are discarded.
   virtual void handle_deactivation() {}
+  // Runs once for each message, in the order of each sender, as a turn of its own. An exception discards the
+  // turn's changes and messages, and returns `message` to `sender`. So does the default, without the cost of
+  // restoring the account.
+  virtual void handle_message(std::string_view sender, ByteView message);
+  // Runs once, as a turn, for each message of this account that `receiver` will never handle.
+  virtual void handle_returned_message(std::string_view /*receiver*/, ByteView /*message*/, ReturnReason) {}
   // Returns what Application::restore_account() needs, in the format of ApplicationProtocol::state_version.
   virtual Bytes save_state() const = 0;
 
@@ -60,6 +68,18 @@ class Account {
 
   // Keep no reference, as for the account itself.
   Mailbox& get_mailbox();
+
+  // Commits with the current turn, or with the other changes since the lookup. Then `receiver` handles the
+  // message, or it is returned, exactly once (P8). Returns kLimitExceeded above get_send_capacity(), and
+  // kInvalidArgument for an invalid account name or above kMaxAccountMessageSize.
+  [[nodiscard]] Status send_message(std::string_view receiver, ByteView message);
+  // What the unconfirmed messages to `receiver` leave of kMaxOutboxSize. A message needs its size plus
+  // kAccountMessageOverhead.
+  std::size_t get_send_capacity(std::string_view receiver) const;
+  // Three consecutive owners have failed within 3 s of their first message, which may have caused that. The
+  // account returns all messages with ReturnReason::kSuspended until end_suspension().
+  bool is_suspended() const;
+  void end_suspension();
 
   // The connections on this node and the latest others, oldest first.
   std::vector<SessionProgress> list_sessions() const;

@@ -11,6 +11,8 @@
 
 namespace hst {
 
+class MessageStore;
+
 // This node now owns the account. A new account has an empty checkpoint and no change.
 struct AccountAcquired {
   Epoch epoch;  // Names this ownership among those of all accounts in this node's log.
@@ -60,6 +62,7 @@ class AccountStore {
   static std::string get_partition_name(std::string_view account);
   static bool is_partition_name(std::string_view name) { return name.starts_with('\0'); }
 
+  virtual MessageStore& get_message_store() = 0;
   // Creates the registry if this is the cluster's first node and no node has ever had one.
   virtual void start_bootstrap() = 0;
   virtual bool has_events() const = 0;

@@ -62,6 +62,8 @@ class Application {
   // null result, the log keeps the state and the account's sessions on this node are closed.
   virtual std::unique_ptr<Account> create_account(const std::string& /*name*/) { return nullptr; }
   virtual std::unique_ptr<Account> restore_account(const SavedAccount& /*saved*/) { return nullptr; }
+  // The accounts that exist without a logon, such as order books. The Server calls it once, and creates them.
+  virtual std::vector<std::string> list_permanent_accounts() const { return {}; }
 
   // The first and the last call in which get_server() is valid.
   virtual void handle_start() {}

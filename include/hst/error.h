@@ -26,6 +26,7 @@ enum class Status : std::uint8_t {
   kFrozen,           // The connection is frozen for a handoff, or has been handed off.
   kInvalidState,     // The call does not apply to this side of the connection or to its handoff phase.
   kInvalidArgument,  // A size or offset is out of range.
+  kLimitExceeded,    // Account::send_message(): the message exceeds get_send_capacity().
 };
 
 std::string_view to_string(Status status);

@@ -6,6 +6,7 @@
 #include <string>
 
 #include "hst/events.h"
+#include "hst/message.h"
 
 namespace hst {
 
@@ -19,6 +20,8 @@ struct FeedRecord {
   StreamOffset end_offset;
   Incarnation log;
   std::chrono::time_point<std::chrono::system_clock, Duration> commit_time;  // By a server's clock.
+  // Set if `data` is a message that `account` has handled. `connection` and the offsets are then zero.
+  std::optional<MessageHeader> message{};
 };
 using FeedCallback = std::function<void(const FeedRecord&)>;
 

@@ -38,6 +38,8 @@ struct ServerSettings {
   std::size_t max_account_buffered_bytes = std::size_t{256} << 20;
   // How long a gateway keeps a session whose account belongs on another reachable gateway.
   Duration convergence_delay = std::chrono::seconds{3};
+  // Like a terminal's failover_timeout, for an account whose owner does not answer a message.
+  Duration message_failover_timeout = std::chrono::seconds{3};
   // Whether the controller drains a gateway whose orders wait much longer than the others'.
   bool eject_slow_gateways = true;
   // The names in the kClient certificates that may issue control requests and read the feed.
@@ -105,6 +107,9 @@ class Server {
   std::vector<const Session*> get_sessions() const;
   // Null unless this node owns the account. The caller may change it, so its state is logged again.
   Account* find_account(std::string_view name) const;
+  // Creates the account soon unless it exists, like one of Application::list_permanent_accounts(). From now
+  // on, this node's messages to it wait for that. Throws Error if `name` is invalid.
+  void create_account(const std::string& name);
   // Moves sessions as `hst ctl move` does; those of one account start together. They stay on their target
   // until a drain or rebalance. `callback` runs once, later, with the result.
   void move_sessions(const std::vector<SessionId>& sessions, const MovePolicy& policy,

@@ -63,12 +63,12 @@ void AccountClaimant::stop_search(const std::string& account) {
 }
 
 void AccountClaimant::send_single_claim(const std::string& account, const std::string& holder_name,
-                                        Epoch min_epoch) {
+                                        Epoch min_epoch, std::optional<Duration> failover_timeout) {
   const AccountOwner::Ownership* ownership = owner_.find_ownership(account);
   if (ownership && ownership->epoch >= min_epoch && !ownership->release_position) return;
   const auto entry = get_attempt(account, min_epoch);
   if (!entry->second.search) set_deadline(entry->second, context_.get_time() + kSingleClaimLifetime);
-  send_claim(entry, holder_name);
+  send_claim(entry, holder_name, failover_timeout);
 }
 
 bool AccountClaimant::has_claim(const std::string& account, Epoch epoch) const {
@@ -86,15 +86,17 @@ std::vector<std::string> AccountClaimant::list_searches(Duration min_age) const 
 }
 
 // A successor must name a log that exists, or nobody could fence it.
-void AccountClaimant::send_claim(Attempts::iterator entry, const std::string& node_name) {
+void AccountClaimant::send_claim(Attempts::iterator entry, const std::string& node_name,
+                                 std::optional<Duration> failover_timeout) {
   if (!context_.log_owner.can_commit()) return;
   const std::optional<AccountSearch>& search = entry->second.search;
   context_.send_message(
       node_name, Claim{.account = entry->first,
                        .successor = context_.make_reference(context_.incarnation, entry->second.epoch,
                                                             context_.log_owner.get_committed_position()),
-                       .failover_timeout = search ? search->get_options().failover_timeout
-                                                  : get_sessionless_failover_timeout(entry->first),
+                       .failover_timeout =
+                           search ? search->get_options().failover_timeout
+                                  : failover_timeout.value_or(get_sessionless_failover_timeout(entry->first)),
                        .has_sessions = search.has_value(),
                        .keeps_sessions = search && search->get_options().keeps_sessions});
 }

@@ -18,7 +18,10 @@ class AccountClaimant {
   void start_search(const std::string& account, AccountClaim options);
   void stop_search(const std::string& account);
   // Sends one claim, with an epoch above `min_epoch`, to a node that holds a row of the account.
-  void send_single_claim(const std::string& account, const std::string& holder_name, Epoch min_epoch);
+  // Without `failover_timeout`, it fences no silent owner of an ordinary account.
+  void send_single_claim(const std::string& account, const std::string& holder_name, Epoch min_epoch,
+                         std::optional<Duration> failover_timeout = {});
+  SearchScope& get_scope() { return scope_; }
   bool has_claim(const std::string& account, Epoch epoch) const;
   // The accounts whose search has lasted for at least `min_age`.
   std::vector<std::string> list_searches(Duration min_age) const;
@@ -40,7 +43,8 @@ class AccountClaimant {
   void renew_epoch(Attempts::iterator entry, Epoch min_epoch);
   void remove_attempt(Attempts::iterator entry);
   void set_deadline(Attempt& attempt, TimePoint deadline);
-  void send_claim(Attempts::iterator entry, const std::string& node_name);
+  void send_claim(Attempts::iterator entry, const std::string& node_name,
+                  std::optional<Duration> failover_timeout = {});
   void start_round(Attempts::iterator entry);
 
   AccountContext& context_;

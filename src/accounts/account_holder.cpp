@@ -107,7 +107,7 @@ ClaimReply AccountHolder::serve_without_row(const Claim& claim) {
   const AccountOwner::Ownership* ownership = owner_.find_ownership(partition);
   ClaimReply reply = make_claim_reply(claim, ClaimResult::kElsewhere);
   reply.owns_partition = ownership && !ownership->release_position;
-  if (owner_.try_create_account(claim.account, claim.successor)) {
+  if (claim.has_sessions && owner_.try_create_account(claim.account, claim.successor)) {
     reply.result = ClaimResult::kPending;
   } else if (const std::string* next_owner = next_owners_.find_next_owner(claim.account)) {
     reply.holder_names = {*next_owner};

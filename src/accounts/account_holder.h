@@ -27,6 +27,13 @@ class AccountHolder {
   void remove_expired_requests();
   void send_deferred_grants();
 
+  std::pair<HeldLog*, Epoch> find_newest_row(const std::string& account) const;
+  const std::string* find_next_owner(const std::string& account) const {
+    return next_owners_.find_next_owner(account);
+  }
+  // Only a claim with sessions creates the account.
+  ClaimReply serve_without_row(const Claim& claim);
+
  private:
   struct Request {
     Claim claim;
@@ -56,13 +63,11 @@ class AccountHolder {
   };
 
   const Claim* find_claim(const std::string& account, const std::string& claimant_name) const;
-  std::pair<HeldLog*, Epoch> find_newest_row(const std::string& account) const;
   // Empty if the claim has been granted.
   std::optional<ClaimReply> serve_claim(const std::string& claimant_name, const Claim& claim,
                                         Requests& requests);
   std::optional<ClaimReply> serve_row(const std::string& claimant_name, const Claim& claim,
                                       Requests& requests, HeldLog& log, Epoch epoch);
-  ClaimReply serve_without_row(const Claim& claim);
   void send_grant(const std::string& claimant_name, const OwnershipRow& row, RowReference reference);
   // Removes the grants that have left the link's backlog.
   bool poll_capacity(const std::string& claimant_name, GrantWindow& window);

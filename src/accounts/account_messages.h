@@ -112,8 +112,34 @@ struct ReleaseRequest {
   HST_WIRE_FIELDS(account, is_urgent)
 };
 
+// Asks which node owns the account. A member of a silent owner's log takes it.
+struct LocationQuery {
+  static constexpr std::uint8_t kType = 20;
+  std::string account;
+  std::uint64_t id = 0;
+  Duration failover_timeout{};
+  bool creates_account = false;
+  HST_WIRE_FIELDS(account, id, failover_timeout, creates_account)
+};
+
+struct LocationReply {
+  static constexpr std::uint8_t kType = 21;
+  std::uint64_t query_id = 0;
+  ClaimReply details;  // Only the owner answers kRefused.
+  bool is_unregistered = false;
+  HST_WIRE_FIELDS(query_id, details, is_unregistered)
+};
+
+// For the Server's messages between accounts.
+struct MessageFrame {
+  static constexpr std::uint8_t kType = 22;
+  ByteView data;
+  HST_WIRE_FIELDS(data)
+};
+
 using AccountMessageBody =
     std::variant<ClaimInvitation, Claim, ClaimReply, Grant, ActivationQuery, ActivationReply, RetireRequest,
-                 RetireReply, BootstrapQuery, BootstrapReply, ReleaseRequest>;
+                 RetireReply, BootstrapQuery, BootstrapReply, ReleaseRequest, LocationQuery, LocationReply,
+                 MessageFrame>;
 
 }  // namespace hst::replication

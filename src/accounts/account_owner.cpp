@@ -46,7 +46,7 @@ AccountOwner::Ownership& AccountOwner::add_ownership(Epoch epoch, const AccountS
   ActivationRecord activation{.resume_secret_hash = Secret{}};
   if (!state.predecessors.empty() && !AccountStore::is_partition_name(state.account))
     activation.predecessor = {state.predecessors.back().log, state.predecessors.back().first_position};
-  context_.log_owner.append_own_record({kAccountConnection, epoch, activation}, 0);
+  context_.log_owner.append_own_record(OwnershipRecord{kAccountConnection, epoch, activation}, 0);
   record_state(epoch, {/*is_checkpoint=*/true, state.version, state.checkpoint});
   for (const Bytes& change : state.changes)
     record_state(epoch, {/*is_checkpoint=*/false, state.version, change});
@@ -114,9 +114,41 @@ void AccountOwner::record_state(Epoch epoch, const StateRecord& record) {
   append_state(ownership, record.is_checkpoint);
 }
 
-void AccountOwner::append_state(const Ownership& ownership, bool is_checkpoint) {
+void AccountOwner::record_empty_change(Epoch epoch) {
+  buffer_.clear();
+  append_state(ownerships_.at(epoch), /*is_checkpoint=*/false);
+}
+
+void AccountOwner::record_message(Epoch epoch, ByteView payload) {
+  if (ownerships_.contains(epoch))
+    context_.log_owner.append_own_record(DeliveryRecord{kAccountConnection, epoch, {}, {}, payload},
+                                         payload.size());
+}
+
+void AccountOwner::mark_obsolete_state(Epoch epoch) {
+  const auto entry = ownerships_.find(epoch);
+  if (entry == ownerships_.end()) return;
+  Ownership& ownership = entry->second;
+  ownership.obsolete_size = ownership.changes_size;
+  encode_account_checkpoint(ownership.account, ownership.predecessors, {}, ownership.next_checkpoint);
+}
+
+void AccountOwner::remove_obsolete_state(Epoch epoch) {
+  const auto entry = ownerships_.find(epoch);
+  if (entry == ownerships_.end()) return;
+  Ownership& ownership = entry->second;
+  const std::size_t remaining_size = ownership.changes_size - ownership.obsolete_size;
+  encode_prefix_removal(ownership.obsolete_size, std::exchange(ownership.next_checkpoint, {}), buffer_);
+  append_state(ownership, /*is_checkpoint=*/false);
+  ownership.changes_size = remaining_size;
+}
+
+void AccountOwner::append_state(Ownership& ownership, bool is_checkpoint) {
+  ownership.changes_size =
+      is_checkpoint ? 0 : ownership.changes_size + ResumableState::get_stored_size(buffer_);
   context_.log_owner.append_own_record(
-      {kAccountConnection, ownership.epoch, StateRecord{is_checkpoint, ownership.version, buffer_}},
+      OwnershipRecord{kAccountConnection, ownership.epoch,
+                      StateRecord{is_checkpoint, ownership.version, buffer_}},
       buffer_.size());
 }
 

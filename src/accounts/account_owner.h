@@ -26,6 +26,10 @@ class AccountOwner {
     std::optional<std::uint64_t> release_position;
     TimePoint retire_time;  // Of the first request for the first predecessor.
     std::unique_ptr<absl::flat_hash_set<std::string>> registered_accounts;  // Set for a partition.
+    std::size_t changes_size = 0;  // Of the row's changes, as ResumableState stores them.
+    // From mark_obsolete_state(): that size, and the checkpoint that replaces those changes.
+    std::size_t obsolete_size = 0;
+    Bytes next_checkpoint;
   };
 
   explicit AccountOwner(AccountContext& context) : context_(context) {}
@@ -48,6 +52,12 @@ class AccountOwner {
   // An empty `successor` only fences the ownership.
   void release_account(const std::string& account, const Successor& successor);
   void record_state(Epoch epoch, const StateRecord& record);
+  // A record that changes nothing. Its commit proves that this node still owned the account.
+  void record_empty_change(Epoch epoch);
+  // As in MessageStore.
+  void record_message(Epoch epoch, ByteView payload);
+  void mark_obsolete_state(Epoch epoch);
+  void remove_obsolete_state(Epoch epoch);
   // Returns the account that this node has owned in `epoch` until now.
   std::optional<std::string> handle_fence(Epoch epoch);
   void handle_reply(const RetireReply& reply);
@@ -63,7 +73,7 @@ class AccountOwner {
 
   Ownership* find_mutable_ownership(std::string_view account);
   Ownership& add_ownership(Epoch epoch, const AccountState& state);
-  void append_state(const Ownership& ownership, bool is_checkpoint);
+  void append_state(Ownership& ownership, bool is_checkpoint);
   void append_releases(HeldLog& log);
   void start_retirement(Ownership& ownership);
   void repeat_requests(HeldLog& log);

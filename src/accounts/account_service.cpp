@@ -66,7 +66,14 @@ void AccountService::handle_message(const std::string& sender_name, ByteView mes
                                                                          .is_urgent = request.is_urgent}});
           },
           [&](const ClaimReply& reply) { claimant_.handle_reply(sender_name, reply); },
-          [&](Grant& grant) { claimant_.handle_grant(std::move(grant)); },
+          [&](Grant& grant) {
+            const std::string account = grant.state.account;
+            claimant_.handle_grant(std::move(grant));
+            locator_.handle_grant(account);
+          },
+          [&](const LocationQuery& query) { locator_.handle_query(sender_name, query); },
+          [&](const LocationReply& reply) { locator_.handle_reply(sender_name, reply); },
+          [&](const MessageFrame& frame) { locator_.handle_frame(sender_name, frame.data); },
           [&](const ActivationQuery& query) { holder_.handle_query(sender_name, query); },
           [&](const ActivationReply& reply) { holder_.handle_reply(reply); },
           [&](const RetireRequest& request) { holder_.handle_request(sender_name, request); },
@@ -87,6 +94,7 @@ void AccountService::run_update(bool is_tick) {
   }
   holder_.send_deferred_grants();
   claimant_.run_update();
+  locator_.run_update(is_tick);
   for (; !context_.local_messages.empty(); context_.local_messages.pop_front())
     handle_message(context_.get_node_name(), context_.local_messages.front());
   if (bootstrap_.poll_decision()) owner_.create_partitions();

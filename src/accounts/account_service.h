@@ -3,7 +3,7 @@
 #pragma once
 
 #include "accounts/account_bootstrap.h"
-#include "accounts/account_holder.h"
+#include "accounts/account_locator.h"
 
 namespace hst::replication {
 
@@ -20,6 +20,7 @@ class AccountService final : public AccountStore {
   // For ReplicationStatus::account_blockers.
   std::vector<std::string> describe_blockers() const;
 
+  MessageStore& get_message_store() override { return locator_; }
   void start_bootstrap() override { bootstrap_.start_rounds(); }
   bool has_events() const override { return !context_.events.empty(); }
   std::optional<AccountEvent> poll_event() override;
@@ -60,6 +61,7 @@ class AccountService final : public AccountStore {
   AccountOwner owner_{context_};
   AccountClaimant claimant_{context_, owner_};
   AccountHolder holder_{context_, owner_, claimant_};
+  AccountLocator locator_{context_, owner_, claimant_, holder_};
   AccountBootstrap bootstrap_{context_};
   // Both have the time of the next claim.
   std::map<Epoch, TimePoint> fenced_rows_;  // Of this node's log.

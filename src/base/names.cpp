@@ -6,7 +6,8 @@
 namespace hst {
 
 std::string_view to_string(Status status) {
-  constexpr std::array kNames{"ok", "closed", "frozen", "invalid_state", "invalid_argument"};
+  constexpr std::array kNames{
+      "ok", "closed", "frozen", "invalid_state", "invalid_argument", "limit_exceeded"};
   return kNames.at(static_cast<std::size_t>(status));
 }
 

@@ -37,6 +37,7 @@ hst_status report_status(Status status) noexcept {
       return report_error(HST_ERROR_INVALID_STATE,
                           "the call does not apply to this side of the connection or to its handoff phase");
     case Status::kInvalidArgument:
+    case Status::kLimitExceeded:
       return report_error(HST_ERROR_INVALID_ARGUMENT, "the size or offset is out of range");
     case Status::kOk:
       break;

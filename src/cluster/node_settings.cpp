@@ -53,6 +53,7 @@ ServerSettings read_server_settings(const TomlValue& table) {
     settings.max_account_connections = value->as_integer(1, 2'000'000);
   read_size(table, "max_account_buffered_bytes", settings.max_account_buffered_bytes, 4096, 1024 * kGibibyte);
   read_timeout(table, "convergence_delay", settings.convergence_delay);
+  read_timeout(table, "message_failover_timeout", settings.message_failover_timeout);
   if (const auto value = table.find("eject_slow_gateways")) settings.eject_slow_gateways = value->as_bool();
   for (const auto& [key, names] : {std::pair{"operators", &settings.operators},
                                    {"consumers", &settings.consumers},

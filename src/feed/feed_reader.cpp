@@ -295,7 +295,7 @@ void FeedReader::deliver_entry(Incarnation id, ActiveLog& log) {
     const LogPayload payload = parse_log_payload(record.payload).value_or(LogPayload{});
     fix_start();
     callback_({payload.account, payload.stream_bytes, record.connection, record.epoch, record.begin_offset,
-               record.end_offset, id, entry.time});
+               record.end_offset, id, entry.time, payload.message});
   }
   for (const SelectedEvent& event : entry.events) {
     if (event.record_index < position.record_index || !event_callback_) continue;

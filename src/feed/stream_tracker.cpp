@@ -22,7 +22,9 @@ std::optional<AccountPosition> find_account_position(const SelectedRecord& recor
 // Nothing follows a session's end, so it needs no span.
 void StreamTracker::add_scanned_entry(Incarnation log, const SelectedEntry& entry) {
   for (const SelectedRecord& record : entry.records) {
-    add_span(record.connection, {log, record.epoch, get_order_key(record), entry.index});
+    // A message has no connection, and only its account orders it.
+    if (record.connection != ConnectionId{})
+      add_span(record.connection, {log, record.epoch, get_order_key(record), entry.index});
     if (const auto account = find_account_position(record))
       add_span(account->id, {log, Epoch{account->offset.get_value()}, {account->offset, false}, entry.index});
   }

@@ -18,8 +18,13 @@ class LogOwner {
   void set_log_secret(const Secret& log_secret) { log_secret_ = log_secret; }
   void append_record(const DeliveryRecord& record) { batches_.append_record(record); }
   void append_record(const OwnershipRecord& record);
-  // These two are not the Endpoint's calls, so take_own_record_size() tells it that its open batch has grown.
+  // These three are not the Endpoint's calls, so take_own_record_size() tells it that its open batch has
+  // grown.
   void append_own_record(const OwnershipRecord& record, std::size_t payload_size) {
+    append_record(record);
+    own_record_size_ += sizeof(OwnershipKey) + payload_size;
+  }
+  void append_own_record(const DeliveryRecord& record, std::size_t payload_size) {
     append_record(record);
     own_record_size_ += sizeof(OwnershipKey) + payload_size;
   }

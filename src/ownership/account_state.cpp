@@ -8,6 +8,7 @@ namespace {
 // The first byte of a change.
 constexpr std::uint8_t kOwnerChangeType = 0;
 constexpr std::uint8_t kRetirementType = 1;
+constexpr std::uint8_t kPrefixRemovalType = 2;  // It takes effect at once, so no row has it.
 
 }  // namespace
 
@@ -23,6 +24,22 @@ void encode_account_change(ByteView change, Bytes& output) {
 }
 
 void encode_retirement(Bytes& output) { output.assign(1, kRetirementType); }
+
+void encode_prefix_removal(std::size_t size, ByteView checkpoint, Bytes& output) {
+  output.assign(1, kPrefixRemovalType);
+  core::append_values(output, size, checkpoint);
+}
+
+void apply_account_state(ResumableState& state, const StateRecord& record) {
+  if (record.is_checkpoint || record.data.empty() || record.data.front() != kPrefixRemovalType)
+    return state.apply_state(record);
+  core::Reader reader(record.data.subspan(1));
+  std::size_t size = 0;
+  ByteView checkpoint;
+  reader.read(size);
+  reader.read(checkpoint);
+  state.replace_prefix(size, checkpoint);
+}
 
 std::string_view decode_account_name(const ResumableState& state) {
   std::string_view account;

@@ -24,6 +24,10 @@ void encode_account_checkpoint(const std::string& account, const std::vector<Row
 void encode_account_change(ByteView change, Bytes& output);
 // The change that removes the first predecessor.
 void encode_retirement(Bytes& output);
+// The change that replaces the row's checkpoint and the first `size` bytes of its changes by `checkpoint`.
+void encode_prefix_removal(std::size_t size, ByteView checkpoint, Bytes& output);
+// Like ResumableState::apply_state(), for the row of an account.
+void apply_account_state(ResumableState& state, const StateRecord& record);
 
 std::string_view decode_account_name(const ResumableState& state);
 AccountState decode_account_state(const ResumableState& state);

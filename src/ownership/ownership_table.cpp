@@ -112,6 +112,7 @@ void OwnershipTable::apply_records(std::uint64_t index, ByteView records) {
 }
 
 void OwnershipTable::apply_record(std::uint64_t, const DeliveryRecord& record) {
+  if (record.connection == kAccountConnection) return;  // A handled message, which only the feed needs.
   OwnershipRow& row = rows_.get_or_add_row({record.connection, record.epoch});
   row.is_activated = true;
   row.end_offset = record.end_offset;
@@ -135,9 +136,10 @@ void OwnershipTable::apply_record(std::uint64_t index, const OwnershipRecord& re
                  },
                  [&](const StateRecord& state) {
                    if (!row.state) return;
+                   if (key.connection != kAccountConnection) return row.state->apply_state(state);
                    // An account's first state record is a checkpoint, which names it.
                    const bool is_first = !row.state->is_current();
-                   row.state->apply_state(state);
+                   apply_account_state(*row.state, state);
                    if (is_first) index_account(key, row);
                  },
                  [&](const EndRecord& end) { apply_end(index, key, row, end); },

@@ -44,6 +44,20 @@ void ResumableState::apply_state(const StateRecord& record) {
   is_current_ = true;
 }
 
+void ResumableState::replace_prefix(std::size_t size, ByteView checkpoint) {
+  checkpoint_.remove_all();
+  checkpoint_.append_bytes(checkpoint);
+  changes_.remove_prefix(std::min(size, changes_.get_size()));
+}
+
+std::size_t ResumableState::get_stored_size(ByteView change) {
+  if (change.empty()) return 0;
+  std::array<std::uint8_t, core::kMaxVarintSize> prefix{};
+  core::Writer writer(prefix);
+  writer.write(change.size());
+  return writer.get_size() + change.size();
+}
+
 BlockBuffer ResumableState::* ResumableState::get_member(StateField field) {
   constexpr std::array kMembers{&ResumableState::output_, &ResumableState::checkpoint_,
                                 &ResumableState::changes_};

@@ -45,6 +45,9 @@ class ResumableState {
   void apply_delivery() { is_current_ = false; }
   void apply_output(const OutputRecord& record);
   void apply_state(const StateRecord& record);
+  // Replaces the checkpoint, and removes the first changes, whose get_stored_size() adds up to `size`.
+  void replace_prefix(std::size_t size, ByteView checkpoint);
+  static std::size_t get_stored_size(ByteView change);
 
   const Secret& get_secret_hash() const { return secret_hash_; }
   // Whether the session's state accounts for every delivered and written byte.

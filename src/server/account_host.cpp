@@ -25,7 +25,15 @@ constexpr StreamOffset kUnknownInputOffset{UINT64_MAX};
 constexpr std::size_t kMinAccountChangesSize = 512;
 
 // A checkpoint and a change are both a sequence of items.
-enum class AccountItem : std::uint8_t { kApplicationState, kApplicationChange, kSession, kMailbox };
+enum class AccountItem : std::uint8_t {
+  kApplicationState,
+  kApplicationChange,
+  kSession,
+  kMailbox,
+  kMessages = 8,
+  // The following items replace all earlier ones but kMessages, like those of a checkpoint.
+  kRestart,
+};
 
 void write_session_item(Bytes& output, const SessionProgress& progress) {
   StateWriter(output).write_fields(AccountItem::kSession, progress.connection, progress.input_offset,
@@ -48,6 +56,7 @@ struct DecodedAccount {
   std::vector<ByteView> application_changes;
   std::vector<SessionProgress> sessions;
   std::vector<ByteView> mailbox_changes;
+  std::vector<ByteView> message_records;
 };
 
 void read_account_items(ByteView input, DecodedAccount& decoded) {
@@ -62,6 +71,10 @@ void read_account_items(ByteView input, DecodedAccount& decoded) {
       reader.read_fields(progress.connection, progress.input_offset, progress.is_final);
     } else if (item == AccountItem::kMailbox) {
       decoded.mailbox_changes.push_back(reader.read_field<ByteView>());
+    } else if (item == AccountItem::kMessages) {
+      decoded.message_records.push_back(reader.read_field<ByteView>());
+    } else if (item == AccountItem::kRestart) {
+      decoded = {.message_records = std::move(decoded.message_records)};
     } else {
       throw_invalid_input("the account's state has the unknown item type {}", static_cast<int>(item));
     }
@@ -102,6 +115,8 @@ void AccountHost::restore_account(const AccountAcquired& acquired) {
     has_departed = is_departure_item(progress);
   }
   restore_mailbox(decoded.mailbox_changes);
+  if (!decoded.message_records.empty())
+    message_host_ = std::make_unique<MessageHost>(context_, *this, decoded.message_records);
   checkpoint_size_ = acquired.checkpoint.size();
   // A change in another version than its checkpoint's could not be applied.
   state_version_ = context_.application.get_protocol().state_version;
@@ -114,7 +129,9 @@ void AccountHost::replace_account() {
   // The changes of handle_deactivation() are discarded.
   std::map<ConnectionId, SessionEntry> sessions = sessions_;
   const Bytes mailbox = mailbox_ ? mailbox_->encode_checkpoint() : Bytes{};
+  std::unique_ptr<MessageHost> message_host = std::move(message_host_);
   destroy_account();
+  message_host_ = std::move(message_host);
   if (!mailbox.empty()) restore_mailbox(std::array{ByteView{mailbox}});
   sessions_ = std::move(sessions);
   change_.clear();
@@ -153,8 +170,15 @@ MailboxHost& AccountHost::get_mailbox() {
 }
 
 void AccountHost::add_mailbox_change(ByteView change) {
-  if (running_session_ == nullptr && change_.empty()) context_.accounts.queue_record(name_);
+  if (running_session_ == nullptr && !is_in_message_turn_ && change_.empty())
+    context_.accounts.queue_record(name_);
   StateWriter(change_).write_fields(AccountItem::kMailbox, change);
+}
+
+MessageHost& AccountHost::get_message_host() {
+  if (!message_host_)
+    message_host_ = std::make_unique<MessageHost>(context_, *this, std::span<const ByteView>{});
+  return *message_host_;
 }
 
 void AccountHost::activate_account(std::unique_ptr<Account> account) {
@@ -167,7 +191,7 @@ void AccountHost::activate_account(std::unique_ptr<Account> account) {
 }
 
 void AccountHost::destroy_account() {
-  if (!account_) return;
+  if (!account_) return message_host_.reset();
   try {
     account_->handle_deactivation();
   } catch (...) {
@@ -175,6 +199,7 @@ void AccountHost::destroy_account() {
   }
   account_.reset();
   mailbox_.reset();
+  message_host_.reset();
   for (Account::OutcomeCallback& callback : std::exchange(outcome_callbacks_, {}))
     context_.accounts.get_change_watcher().report_void_changes(std::move(callback));
 }
@@ -234,7 +259,7 @@ void AccountHost::update_session(const SessionProgress& progress) {
 
 // An exception discards the turn's changes, so the earlier ones are recorded first.
 void AccountHost::start_turn(const SessionHost& session) {
-  if (is_changed_ || !change_.empty()) record_changes();
+  if (has_unrecorded_changes()) record_changes();
   running_session_ = &session;
 }
 
@@ -246,25 +271,72 @@ void AccountHost::record_turn(const SessionHost& session, std::size_t input_size
   context_.replicated_log->get_account_store().bind_connection(epoch_, session.connection_id, session.epoch);
 }
 
+void AccountHost::start_message_turn(bool changes_state) {
+  is_in_message_turn_ = true;
+  is_changed_ = changes_state;
+}
+
+void AccountHost::record_message_turn() {
+  is_in_message_turn_ = false;
+  record_changes();
+}
+
+// With `needs_checkpoint_`, the row may have another state_version than a change would give it.
+void AccountHost::record_only_messages() {
+  if (!message_host_ || needs_checkpoint_) return;
+  change_.clear();
+  submit_change(MessageHost::RecordKind::kChanges);
+}
+
+void AccountHost::prepare_release() {
+  if (message_host_) message_host_->prepare_release();
+  record_only_messages();
+}
+
 void AccountHost::record_changes() {
-  if (account_ && (is_changed_ || !change_.empty())) write_changes();
+  if (account_ && has_unrecorded_changes()) write_changes();
   for (Account::OutcomeCallback& callback : std::exchange(outcome_callbacks_, {}))
     context_.accounts.get_change_watcher().watch_changes(epoch_, std::move(callback));
 }
 
+// The counters of many peers follow a restart in a pass, after which the row drops all that precedes it.
 void AccountHost::write_changes() {
-  const bool is_checkpoint =
-      needs_checkpoint_ || changes_size_ > std::max(checkpoint_size_, kMinAccountChangesSize);
-  if (is_checkpoint) {
+  using RecordKind = MessageHost::RecordKind;
+  RecordKind kind = RecordKind::kChanges;
+  if (needs_checkpoint_) {
+    kind = RecordKind::kAll;
+  } else if (changes_size_ > std::max(checkpoint_size_, kMinAccountChangesSize) &&
+             !(message_host_ && message_host_->is_in_pass())) {
+    kind = message_host_ && message_host_->needs_pass() ? RecordKind::kOutboxes : RecordKind::kAll;
+  }
+  if (kind != RecordKind::kChanges) {
     change_ = encode_checkpoint();
-    checkpoint_size_ = change_.size();
+    if (kind == RecordKind::kOutboxes)
+      change_.insert(change_.begin(), static_cast<std::uint8_t>(AccountItem::kRestart));
   } else if (is_changed_ && !is_incremental_) {
     StateWriter(change_).write_fields(AccountItem::kApplicationState, account_->save_state());
   }
-  changes_size_ = is_checkpoint ? 0 : changes_size_ + change_.size();
   is_changed_ = needs_checkpoint_ = false;
+  submit_change(kind);
+}
+
+void AccountHost::submit_change(MessageHost::RecordKind kind) {
+  const auto write_message_item = [this](ByteView record) {
+    if (!record.empty()) StateWriter(change_).write_fields(AccountItem::kMessages, record);
+    return record.size();
+  };
+  if (message_host_) write_message_item(message_host_->write_record(kind));
+  if (kind == MessageHost::RecordKind::kChanges) {
+    changes_size_ += change_.size();
+  } else {
+    checkpoint_size_ = change_.size();
+    changes_size_ = 0;
+  }
   if (change_.empty()) return;
+  if (message_host_) checkpoint_size_ += write_message_item(message_host_->write_counters(change_.size()));
+  const bool is_checkpoint = kind == MessageHost::RecordKind::kAll;
   context_.replicated_log->get_account_store().record_state(epoch_, {is_checkpoint, state_version_, change_});
+  if (message_host_) message_host_->handle_record();
   if (recorded_state_ && is_checkpoint) *recorded_state_ = {epoch_, state_version_, change_};
   if (recorded_state_ && !is_checkpoint) recorded_state_->changes.push_back(change_);
   change_.clear();
@@ -303,7 +375,7 @@ void AccountHost::remove_old_sessions() {
 
 void AccountHost::mark_changed() {
   const bool was_changed = std::exchange(is_changed_, true);
-  if (running_session_ != nullptr) return;
+  if (running_session_ != nullptr || is_in_message_turn_) return;
   if (!was_changed) context_.accounts.queue_record(name_);
   std::ranges::move(context_.accounts.get_change_watcher().join_groups(),
                     std::back_inserter(outcome_callbacks_));
@@ -358,6 +430,24 @@ void Account::mark_state_changed() { get_host().mark_changed(); }
 void Account::request_outcome(OutcomeCallback callback) { get_host().request_outcome(std::move(callback)); }
 
 Mailbox& Account::get_mailbox() { return get_host().get_mailbox(); }
+
+void Account::handle_message(std::string_view, ByteView) { get_host().get_message_host().refuse_message(); }
+
+Status Account::send_message(std::string_view receiver, ByteView message) {
+  return get_host().get_message_host().send_message(receiver, message);
+}
+
+std::size_t Account::get_send_capacity(std::string_view receiver) const {
+  const server::MessageHost* host = get_host().find_message_host();
+  return host == nullptr ? kMaxOutboxSize : host->get_send_capacity(receiver);
+}
+
+bool Account::is_suspended() const {
+  const server::MessageHost* host = get_host().find_message_host();
+  return host != nullptr && host->is_suspended();
+}
+
+void Account::end_suspension() { get_host().get_message_host().end_suspension(); }
 
 std::vector<SessionProgress> Account::list_sessions() const { return get_host().list_sessions(); }
 

@@ -6,6 +6,7 @@
 #include "hst/account_store.h"
 #include "server/context.h"
 #include "server/mailbox_host.h"
+#include "server/message_host.h"
 
 namespace hst::server {
 
@@ -52,6 +53,20 @@ class AccountHost {
   // Unlike add_change(), it does not cause a call of Account::save_state().
   void add_mailbox_change(ByteView change);
 
+  // Null until the account has sent or received a message.
+  MessageHost* find_message_host() const { return message_host_.get(); }
+  MessageHost& get_message_host();
+  bool has_unrecorded_changes() const {
+    return is_changed_ || !change_.empty() || (message_host_ && message_host_->needs_record());
+  }
+  // Like start_turn() and record_turn(), for the turn of a message.
+  void start_message_turn(bool changes_state);
+  void record_message_turn();
+  // Records the MessageHost's changes, and discards all others.
+  void record_only_messages();
+  // This node is about to give the account up. It discards the unrecorded changes.
+  void prepare_release();
+
   // For Account.
   void mark_changed();
   void add_change(ByteView change);
@@ -70,6 +85,7 @@ class AccountHost {
   void restore_mailbox(std::span<const ByteView> changes);
   void activate_account(std::unique_ptr<Account> account);
   void write_changes();
+  void submit_change(MessageHost::RecordKind kind);
   std::vector<SessionProgress> list_entries() const;
   void update_session(const SessionProgress& progress);
   TimePoint compute_return_deadline() const;
@@ -82,6 +98,7 @@ class AccountHost {
   const Epoch epoch_;
   std::unique_ptr<Account> account_;
   std::unique_ptr<MailboxHost> mailbox_;
+  std::unique_ptr<MessageHost> message_host_;
   std::map<ConnectionId, SessionEntry> sessions_;
   const SessionHost* running_session_ = nullptr;
   std::uint32_t state_version_ = 0;
@@ -91,6 +108,7 @@ class AccountHost {
   std::vector<Account::OutcomeCallback> outcome_callbacks_;  // For the changes that are not recorded yet.
   std::size_t checkpoint_size_ = 0;
   std::size_t changes_size_ = 0;  // Since the checkpoint.
+  bool is_in_message_turn_ = false;
   bool is_incremental_ = false;
   bool is_changed_ = false;
   bool needs_checkpoint_ = false;

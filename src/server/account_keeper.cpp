@@ -162,6 +162,7 @@ void AccountKeeper::destroy_accounts() {
   is_stopped_ = true;
   for (auto& [account, entry] : accounts_) {
     detach_sessions(account);
+    entry.host->prepare_release();
     entry.host->destroy_account();
   }
   change_watcher_.abandon_changes();
@@ -432,13 +433,16 @@ void AccountKeeper::discard_final_handler(SessionHost& session) {
 }
 
 void AccountKeeper::reload_account(const std::string& account) {
+  const auto entry = accounts_.find(account);
+  entry->second.host->prepare_release();
   store_->abandon_account(account);
-  remove_account(accounts_.find(account));
+  remove_account(entry);
 }
 
 void AccountKeeper::release_account(Accounts::iterator entry, const std::string& claimant, bool is_idle) {
-  if (try_record_changes(entry) && store_->release_account(entry->first, claimant, is_idle))
-    remove_account(entry);
+  if (!try_record_changes(entry)) return;
+  entry->second.host->prepare_release();
+  if (store_->release_account(entry->first, claimant, is_idle)) remove_account(entry);
 }
 
 void AccountKeeper::remove_account(Accounts::iterator entry) {

@@ -78,6 +78,11 @@ class AccountKeeper {
   // For AccountHost.
   void queue_record(const std::string& account) { changed_accounts_.push_back(account); }
   void close_ended_session(SessionHost& session);
+  // For messages. The first reloads the account if it returns false.
+  bool try_record_account(const std::string& account) { return try_record_changes(accounts_.find(account)); }
+  AccountClaim make_search_options(const std::string& account, const std::string& last_owner) {
+    return make_claim(account, {last_owner});
+  }
 
  private:
   struct Entry {

@@ -12,6 +12,7 @@ namespace hst::server {
 
 class AccountKeeper;
 class EndedSessions;
+class MessageService;
 
 // What the components of one Server share. It outlives them.
 struct Context {
@@ -33,6 +34,7 @@ struct Context {
   ReplicatedLog* replicated_log;  // May be null.
   AccountKeeper& accounts;
   EndedSessions& ended_sessions;
+  const std::unique_ptr<MessageService>& messages;  // Null without a replicated log.
 };
 
 }  // namespace hst::server

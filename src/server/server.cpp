@@ -5,6 +5,7 @@
 #include "server/account_keeper.h"
 #include "server/ended_sessions.h"
 #include "server/event_router.h"
+#include "server/message_service.h"
 #include "server/shutdown.h"
 #include "support/errors.h"
 
@@ -121,7 +122,12 @@ class Server::Implementation {
   const server::Context context{self,        config.settings, config.endpoint,  directory,
                                 application, endpoint,        timers,           sessions,
                                 metrics,     attempts,        random_generator, config.replicated_log,
-                                accounts,    ended_sessions};
+                                accounts,    ended_sessions,  messages};
+  const std::unique_ptr<server::MessageService> messages =
+      config.replicated_log == nullptr
+          ? nullptr
+          : std::make_unique<server::MessageService>(
+                context, config.handler_clock ? config.handler_clock : config.clock);
   server::SessionRunner runner{context, config.handler_clock ? config.handler_clock : config.clock};
   server::EndedSessions ended_sessions{context, runner};
   server::TargetSelector targets{context};
@@ -197,6 +203,11 @@ Account* Server::find_account(std::string_view name) const {
   return account;
 }
 
+void Server::create_account(const std::string& name) {
+  if (!implementation_->messages) throw_invalid_input("the account {:?} needs a replicated log", name);
+  implementation_->messages->create_account(name, /*is_urgent=*/true);
+}
+
 void Server::move_sessions(const std::vector<SessionId>& sessions, const MovePolicy& policy,
                            MoveCallback callback) {
   check_move_policy(policy);
@@ -237,6 +248,7 @@ void Server::run_due_work() {
   Implementation& parts = *implementation_;
   parts.admission.apply_results();
   parts.accounts.run_due_work();
+  if (parts.messages) parts.messages->run_due_work();
   parts.timers.run_due_timers();
   parts.runner.run_queued_turns();
   parts.metrics.order_latency.update_batches(parts.endpoint, get_time());
@@ -251,7 +263,8 @@ TimePoint Server::get_next_deadline() const {
   if (parts.runner.has_queued_turns() || parts.admission.has_results() || parts.accounts.has_due_work() ||
       parts.scheduler.can_start_attempt())
     return get_time();
-  return std::min(parts.timers.get_next_deadline(), parts.control.get_next_deadline());
+  return std::min({parts.timers.get_next_deadline(), parts.control.get_next_deadline(),
+                   parts.messages ? parts.messages->get_next_deadline() : kNever});
 }
 
 std::optional<NodeLoad> Server::poll_load() {
@@ -327,6 +340,7 @@ void Server::collect_metrics(MetricWriter& writer) const {
   server::collect_transport_metrics(writer, implementation_->endpoint.get_statistics());
   if (const ReplicatedLog* log = implementation_->config.replicated_log)
     server::collect_replication_metrics(writer, log->get_status());
+  if (implementation_->messages) implementation_->messages->collect_metrics(writer);
   implementation_->control.collect_metrics(writer);
   implementation_->application.collect_metrics(writer);
 }
