@@ -19,7 +19,7 @@ class BatchPacer {
   // A handoff or a resume waits for the open batch.
   void expedite_batch() { is_expedited_ = true; }
   // Until this time only an expedited or a full batch is due, so orders can stay unread.
-  TimePoint get_pause_end_time() const;
+  TimePoint get_pause_end_time(std::size_t uncommitted_count) const;
   // When a batch of `size` bytes is due, while `uncommitted_count` earlier ones are in progress.
   TimePoint get_submit_time(std::size_t size, std::size_t uncommitted_count) const;
   void handle_submission(TimePoint now, std::size_t size);
@@ -32,7 +32,8 @@ class BatchPacer {
   TimePoint last_expedited_time_ = kImmediately;
   TimePoint next_token_time_ = kImmediately;
   ConnectionId last_connection_;
-  bool has_connection_changed_ = false;  // In the open batch.
+  std::size_t connection_change_count_ = 0;  // In the open batch.
+  bool is_busy_ = false;  // The last batch was paced, and had orders of several connections.
   bool is_expedited_ = false;
 };
 

@@ -41,7 +41,7 @@ class Recorder {
   bool has_open_batch() const { return open_size_ > 0 || is_holding_open_output(); }
   // When the open batch is due, or kNever if there is none.
   TimePoint get_submit_time() const;
-  TimePoint get_pause_end_time() const { return pacer_.get_pause_end_time(); }
+  TimePoint get_pause_end_time() const { return pacer_.get_pause_end_time(uncommitted_count_); }
   void submit_batch(TimePoint now);
   // Reads the store's progress. Throws Error if the store has failed.
   void poll_commits(TimePoint now);

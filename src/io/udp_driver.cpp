@@ -22,6 +22,8 @@ class IoQuantum {
 // While the socket buffer is full, the endpoint has waiting datagrams, so it reports neither its next timer
 // nor new events. It is polled at this interval instead.
 constexpr Duration kBlockedPollInterval = std::chrono::milliseconds{1};
+// Slow commits make batches rare, but handoffs, queries and acknowledgements use the same socket as orders.
+constexpr Duration kMaxInputPause = std::chrono::milliseconds{2};
 
 }  // namespace
 
@@ -111,7 +113,10 @@ class UdpDriver::Implementation final : public io::Task {
       if (send_batch() < io::SendBatch::kMaxDatagramCount || !quantum.has_time()) break;
     }
     const TimePoint now = read_clock();
-    const TimePoint pause_end_time = socket_.get_link_socket() ? endpoint_.get_input_pause_end_time() : now;
+    const TimePoint pause_end_time =
+        socket_.get_link_socket()
+            ? std::min(endpoint_.get_input_pause_end_time(), last_read_time_ + kMaxInputPause)
+            : now;
     const bool was_input_paused =
         std::exchange(is_input_paused_, now < pause_end_time && !is_socket_backlogged);
     if (should_watch_writable(socket_.get_socket()) != is_watching_writable_ ||
@@ -187,6 +192,7 @@ class UdpDriver::Implementation final : public io::Task {
   }
 
   void receive_datagrams(DatagramSocket& socket) {
+    if (&socket == &socket_) last_read_time_ = loop_.wakeup_time;
     queue_datagrams([&] { return socket.receive_datagrams(); });
     handle_queued_datagrams();
   }
@@ -243,6 +249,7 @@ class UdpDriver::Implementation final : public io::Task {
   bool is_watching_writable_ = false;
   bool is_input_paused_ = false;       // The timer reads socket_, and its datagrams wake nothing.
   bool is_socket_backlogged_ = false;  // In this iteration.
+  TimePoint last_read_time_;           // Of socket_.
   TimerId timer_;
   TimePoint deadline_ = kNever;  // Of timer_, or kNever if that is not pending.
 };

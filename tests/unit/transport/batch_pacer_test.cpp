@@ -27,7 +27,7 @@ class BatchPacerTest : public testing::Test {
 
 TEST_F(BatchPacerTest, BusyConnectionsShareABoundedNumberOfCommits) {
   EXPECT_NEAR(count_batches(50us, 2), 800, 10);
-  EXPECT_LE(pacer.get_pause_end_time(), now + 1250us);
+  EXPECT_LE(pacer.get_pause_end_time(0), now + 1250us);
 }
 
 TEST_F(BatchPacerTest, SoleConnectionAndLowRatesNeverWait) {
@@ -46,14 +46,27 @@ TEST_F(BatchPacerTest, BurstAfterAPauseDoesNotWait) {
   EXPECT_GT(pacer.get_submit_time(kOrderSize, 0), now);
 }
 
+TEST_F(BatchPacerTest, SlowCommitsPauseTheInputOnlyAfterABatchOfSeveralConnections) {
+  constexpr std::size_t kUncommittedCount = 3;
+  pacer.handle_input(ConnectionId{1});
+  pacer.handle_submission(now, kOrderSize);
+  EXPECT_LE(pacer.get_pause_end_time(kUncommittedCount), now);
+
+  for (const std::uint64_t connection : {2, 3}) pacer.handle_input(ConnectionId{connection});
+  pacer.handle_submission(now, kOrderSize);
+  EXPECT_EQ(pacer.get_pause_end_time(kUncommittedCount), now + 3ms);
+  EXPECT_EQ(pacer.get_submit_time(kOrderSize, kUncommittedCount), now + 3ms);
+  EXPECT_LE(pacer.get_pause_end_time(0), now);
+}
+
 TEST_F(BatchPacerTest, HandoffEndsThePauseForItselfAndTheNextOrders) {
   count_batches(50us, 2);
   pacer.handle_submission(now, kOrderSize);
-  ASSERT_GT(pacer.get_pause_end_time(), now);
+  ASSERT_GT(pacer.get_pause_end_time(0), now);
   pacer.expedite_batch();
   EXPECT_LE(pacer.get_submit_time(kOrderSize, 1), now);
   pacer.handle_submission(now, kOrderSize);
-  EXPECT_LE(pacer.get_pause_end_time(), now);
+  EXPECT_LE(pacer.get_pause_end_time(0), now);
 }
 
 }  // namespace
