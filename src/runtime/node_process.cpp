@@ -1,6 +1,5 @@
 #include "runtime/node_process.h"
 
-#include <malloc.h>
 #include <unistd.h>
 
 #include <algorithm>
@@ -11,6 +10,7 @@
 #include "hst/xdp_socket.h"
 #include "migration/directory_import.h"
 #include "runtime/debug_files.h"
+#include "runtime/heap_trimmer.h"
 #include "runtime/prometheus_writer.h"
 #include "support/errors.h"
 #include "support/logging.h"
@@ -23,10 +23,6 @@ constexpr Duration kDiskCheckInterval = std::chrono::milliseconds{500};
 constexpr Duration kCertificateCheckInterval = std::chrono::seconds{1};
 // A start that takes less logs no wait.
 constexpr Duration kWaitReportInterval = std::chrono::seconds{1};
-// Trimming a large, fragmented heap stalls the loop for milliseconds, so the interval follows its cost.
-constexpr double kHeapTrimCpuShare = 0.0002;
-constexpr Duration kMinHeapTrimInterval = std::chrono::seconds{2};
-constexpr Duration kMaxHeapTrimInterval = std::chrono::minutes{1};
 
 // The error is not one of the configuration, so the service manager starts the node again.
 const ClusterNode& require_resolved_addresses(const ClusterNode& node) {
@@ -127,7 +123,7 @@ bool NodeProcess::start_server(const ApplicationFactory& factory,
 }
 
 bool NodeProcess::run_until_stopped() try {
-  loop_.add_timer(read_clock() + kMinHeapTrimInterval, [this] { trim_heap(); }, "trim_heap");
+  HeapTrimmer heap_trimmer(loop_);
   check_certificate();
   if (log_) check_disk_space();
   while (!server_->get_shutdown_result()) loop_.run_once(server_->get_next_deadline());
@@ -309,19 +305,6 @@ void NodeProcess::check_disk_space() {
   if (!is_low) return log_info("the disk of log_directory has enough free space again");
   log_error("the disk of log_directory is nearly full; free space",
             {{"available_bytes", available_size}, {"required_bytes", recovery_size}});
-}
-
-// free() returns only the top of the heap to the kernel, so a node would keep its peak memory.
-void NodeProcess::trim_heap() {
-  const std::clock_t start_time = std::clock();
-  malloc_trim(0);
-  const double latest_cpu_seconds = static_cast<double>(std::clock() - start_time) / CLOCKS_PER_SEC;
-  // A single slow call has released the pages of a burst, and the rest of that burst may follow.
-  const double cpu_seconds =
-      std::min(std::exchange(trim_cpu_seconds_, latest_cpu_seconds), latest_cpu_seconds);
-  const Duration interval =
-      std::clamp(from_seconds(cpu_seconds / kHeapTrimCpuShare), kMinHeapTrimInterval, kMaxHeapTrimInterval);
-  loop_.add_timer(read_clock() + interval, [this] { trim_heap(); });
 }
 
 }  // namespace hst::runtime

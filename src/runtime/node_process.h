@@ -69,7 +69,6 @@ class NodeProcess final : private Runtime {
   bool is_certificate_expired() const;
   void check_certificate();
   void check_disk_space();
-  void trim_heap();
 
   EventLoop loop_;
   LoopMonitor loop_monitor_{loop_};
@@ -91,7 +90,6 @@ class NodeProcess final : private Runtime {
   std::optional<Server> server_;
   std::optional<UdpDriver> driver_;
   std::optional<MetricsServer> metrics_server_;
-  double trim_cpu_seconds_ = 0;  // Of the last trim_heap().
   bool is_disk_space_low_ = false;
   bool is_disk_failure_logged_ = false;
   bool is_expiry_logged_ = false;
