@@ -45,6 +45,7 @@ class ServerConnection final : public Connection {
 
   // --- Durability ---
 
+  void prefetch_recorder() const { prefetch_memory(ownership_recorder_.get(), sizeof(OwnershipRecorder)); }
   void release_output(const Recorder::HeldOutput& output);
   std::optional<LastBatch> find_last_batch() const override;
   // Ends the epoch, and returns what it delivered.

@@ -21,8 +21,11 @@ void prefetch_batch(const ConnectionTable& table, const Scheduler& scheduler,
     scheduler.prefetch_route(destination->route);
   }
   for (const Connection* connection : connections) prefetch_connection(connection);
-  // The packet acknowledges the previous reply, whose block then receives the next order.
-  for (Connection* connection : connections) connection->get_stream().get_send_buffer().prefetch_storage();
+  for (Connection* connection : connections) {
+    // The packet acknowledges the previous reply, whose block then receives the next order.
+    connection->get_stream().get_send_buffer().prefetch_storage();
+    if (const ServerConnection* server = as_server(connection)) server->prefetch_recorder();
+  }
 }
 
 }  // namespace hst::core

@@ -31,20 +31,26 @@ enum class Item : std::uint8_t {
 // StateWriter's integers have a fixed width, so most bytes of a small state are zero. A packed state is its
 // size in one byte, and for each eight bytes a mask of the nonzero ones and their values.
 void write_application_state(Bytes& output, ByteView state) {
-  const std::size_t nonzero_count =
-      state.size() > UINT8_MAX ? state.size() : state.size() - std::ranges::count(state, 0);
-  const std::size_t packed_size = (state.size() + 7) / 8 + nonzero_count;
-  if (packed_size >= state.size()) return StateWriter(output).write_fields(Item::kApplicationState, state);
-  StateWriter(output).write_fields(Item::kPackedApplicationState, static_cast<std::uint8_t>(state.size()));
-  std::size_t mask_offset = 0;
-  std::size_t offset = output.size();
-  output.resize(offset + packed_size);
-  for (std::size_t index = 0; index < state.size(); ++index) {
-    if (index % 8 == 0) mask_offset = offset++;
-    if (state[index] == 0) continue;
-    output[mask_offset] |= 1 << index % 8;
-    output[offset++] = state[index];
+  std::array<std::uint8_t, UINT8_MAX + UINT8_MAX / 8 + 1> packed;
+  std::size_t packed_size = 0;
+  for (ByteView remainder = state; !remainder.empty() && state.size() <= UINT8_MAX;) {
+    const ByteView group = remainder.first(std::min<std::size_t>(remainder.size(), 8));
+    remainder = remainder.subspan(group.size());
+    const std::size_t mask_offset = packed_size++;
+    unsigned mask = 0;
+    // It has no branch on the values, which the processor could not predict.
+    for (std::size_t index = 0; index < group.size(); ++index) {
+      const unsigned is_nonzero = group[index] != 0 ? 1 : 0;
+      packed[packed_size] = group[index];
+      packed_size += is_nonzero;
+      mask |= is_nonzero << index;
+    }
+    packed[mask_offset] = static_cast<std::uint8_t>(mask);
   }
+  if (packed_size == 0 || packed_size >= state.size())
+    return StateWriter(output).write_fields(Item::kApplicationState, state);
+  StateWriter(output).write_fields(Item::kPackedApplicationState, static_cast<std::uint8_t>(state.size()));
+  output.insert(output.end(), packed.data(), packed.data() + packed_size);
 }
 
 Bytes read_packed_state(StateReader& reader) {

@@ -58,6 +58,7 @@ class ChangeEncoder {
   // The first `size` bytes of the OutputQueue were removed. Bytes that never waited there cost nothing.
   void add_output_removal(std::size_t size);
 
+  void prefetch_buffer() const { __builtin_prefetch(change_.data(), /*rw=*/1); }
   std::size_t get_recorded_output_size() const { return recorded_output_size_; }
   // Completes the change. The result is valid until reset_changes().
   ByteView finish_change(const SessionState& state);

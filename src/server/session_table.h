@@ -45,7 +45,14 @@ class SessionTable {
       if (get_index(handle) < slots_.size()) prefetch_object(slots_[get_index(handle)].get());
     }
     for (const ConnectionHandle handle : handles) {
-      if (const SessionHost* host = find_host(handle)) prefetch_object(host->session.get());
+      const SessionHost* host = find_host(handle);
+      if (host == nullptr) continue;
+      prefetch_object(host->session.get());
+      __builtin_prefetch(host->changes.get(), /*rw=*/1);
+    }
+    for (const ConnectionHandle handle : handles) {
+      if (const SessionHost* host = find_host(handle); host != nullptr && host->changes)
+        host->changes->prefetch_buffer();
     }
   }
   // Call it for each event, with its `handle`. It also prefetches for the next events of `endpoint`.

@@ -62,8 +62,9 @@ class Writer {
 
   void write(std::unsigned_integral auto value) {
     std::uint64_t remainder = value;
-    for (; remainder >= 0x80; remainder >>= 7) write_fixed<1>(remainder | 0x80);
-    write_fixed<1>(remainder);
+    std::uint8_t* output = extend((std::bit_width(remainder | 1) + 6) / 7);
+    for (; remainder >= 0x80; remainder >>= 7) *output++ = static_cast<std::uint8_t>(remainder | 0x80);
+    *output = static_cast<std::uint8_t>(remainder);
   }
   void write(WireEnum auto value) { write(static_cast<std::uint64_t>(value)); }
   template <typename Tag>
@@ -211,7 +212,13 @@ class Reader {
     }
     return condition;
   }
-  std::uint64_t read_varint(std::uint64_t maximum);
+  std::uint64_t read_varint(std::uint64_t maximum) {
+    if (input_.empty() || input_.front() >= 0x80) return read_long_varint(maximum);
+    const std::uint64_t value = input_.front();
+    input_ = input_.subspan(1);
+    return require(value <= maximum) ? value : 0;
+  }
+  std::uint64_t read_long_varint(std::uint64_t maximum);
 
   ByteView input_;
   bool is_valid_ = true;
