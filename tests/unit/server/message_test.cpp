@@ -153,6 +153,39 @@ TEST_F(MessageTest, SendersNextOwnerTransmitsItsCommittedMessages) {
   expect_lines("book", make_numbered_lines("alice: ", 2));
 }
 
+TEST_F(MessageTest, MessageThatBlocksEachOwnerSuspendsTheAccount) {
+  bool has_blocked = false;
+  probe_.message_callback = [&](std::string_view text) { has_blocked |= text == "block"; };
+  directory_.overrides["carol"] = "gateway-2";
+  publish_directory();
+  get_gateway(2).server->create_account("carol");
+  run_for(1s);
+  send_text("alice", "book", "block");
+  for (int count = 0; count < 3; ++count) {
+    run_until([&] { return std::exchange(has_blocked, false); });
+    // An earlier owner may not know of its fence yet.
+    const auto owner = std::ranges::find_if(nodes_, [](const TestNode& node) {
+      const auto* book = static_cast<HistoryAccount*>(node.server->find_account("book"));
+      return !node.is_cut_off && book != nullptr && !book->lines.empty();
+    });
+    ASSERT_NE(owner, nodes_.end());
+    for (TestNode& node : nodes_) node.is_cut_off = false;
+    stop_transmission(*owner);
+    // "alice" may be on that node too.
+    if (&*owner == &get_gateway(0)) send_text("carol", "book", "quiet");
+  }
+  run_until([&] { return get_account("book").is_suspended(); });
+  for (TestNode& node : nodes_) node.is_cut_off = false;
+  run_for(2s);
+  expect_lines("alice", {"book suspended: block"});
+  EXPECT_FALSE(has_blocked);
+  ASSERT_TRUE(get_account("book").is_suspended());
+
+  get_account("book").end_suspension();
+  send_text("alice", "book", "a");
+  expect_lines("book", {"alice: a"});
+}
+
 TEST_F(MessageTest, LogHasEachHandledMessageWithItsSender) {
   for (const char* text : {"a", "refuse", "b"}) send_text("alice", "book", text);
   expect_lines("alice", {"book handler_failed: refuse"});
