@@ -10,6 +10,7 @@ add_test(NAME simulator_replication_seeds COMMAND hst_sim --suite replication --
 add_test(NAME simulator_machine_seeds COMMAND hst_sim --suite machines --seeds 1-500)
 add_test(NAME simulator_server_seeds COMMAND hst_sim --suite server --seeds 1-1000)
 add_test(NAME simulator_account_seeds COMMAND hst_sim --suite accounts --seeds 1-500)
+add_test(NAME simulator_message_seeds COMMAND hst_sim --suite messages --seeds 1-200)
 add_test(NAME simulator_spans_seeds COMMAND hst_sim --suite spans --seeds 1-200)
 add_test(NAME simulator_edge_seeds COMMAND hst_sim --suite edges --seeds 1-400)
 add_test(NAME simulator_controller_seeds COMMAND hst_sim --suite controller --seeds 1-200)

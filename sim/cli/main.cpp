@@ -44,6 +44,7 @@ int run_program(int argument_count, char** arguments) {
       {"machines", std::bind_front(run_seed, Suite::kMachines)},
       {"server", std::bind_front(run_venue_seed, VenueSuite::kServer)},
       {"accounts", std::bind_front(run_venue_seed, VenueSuite::kAccounts)},
+      {"messages", std::bind_front(run_venue_seed, VenueSuite::kMessages)},
       {"edges", std::bind_front(run_venue_seed, VenueSuite::kEdges)},
       {"controller", run_controller_seed},
       {"spans", run_spans_seed},

@@ -6,12 +6,12 @@
 namespace hst::sim {
 namespace {
 
-class WholeStateAccount final : public Account, public AccountLedger {
+class WholeStateAccount : public Account, public AccountLedger {
  public:
   Bytes save_state() const override { return encode_state(order_counts); }
 };
 
-class IncrementalLedgerAccount final : public IncrementalAccount, public AccountLedger {
+class IncrementalLedgerAccount : public IncrementalAccount, public AccountLedger {
  public:
   Bytes save_state() const override { return encode_state(order_counts); }
   void add_order(std::uint64_t terminal_index) override {
@@ -54,8 +54,13 @@ std::uint64_t AccountLedger::get_total_count() const {
 }
 
 std::unique_ptr<Account> make_ledger_account(std::string_view name, std::optional<ByteView> state) {
-  return name.back() % 2 == 0 ? restore_ledger<WholeStateAccount>(state)
-                              : restore_ledger<IncrementalLedgerAccount>(state);
+  AccountEvents events;
+  if (state) decode_state(*state, *state, events);
+  std::unique_ptr<Account> account =
+      name.back() % 2 == 0 ? restore_ledger<MessageAccount<WholeStateAccount>>(state)
+                           : restore_ledger<IncrementalMessageAccount<IncrementalLedgerAccount>>(state);
+  dynamic_cast<MessageLedger&>(*account).events = std::move(events);
+  return account;
 }
 
 void record_order_number(VenueHistory& history, const TerminalHistory& terminal, std::uint64_t order_number) {

@@ -3,7 +3,7 @@
 #include <map>
 
 #include "hst/application.h"
-#include "sim/venue/venue_history.h"
+#include "sim/venue/message_ledger.h"
 
 namespace hst::sim {
 
@@ -20,7 +20,7 @@ class AccountLedger {
   OrderCounts order_counts;
 };
 
-// The result is also an AccountLedger. Half of the names get an IncrementalAccount.
+// The result is also an AccountLedger and a MessageLedger. Half of the names get an IncrementalAccount.
 std::unique_ptr<Account> make_ledger_account(std::string_view name, std::optional<ByteView> state);
 
 // P7, as the terminals see it: each reply to an order has the account's total, which no other order can have

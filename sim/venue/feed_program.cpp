@@ -55,6 +55,7 @@ void FeedProgram::run_due_work() {
 }
 
 void FeedProgram::verify_record(const FeedRecord& record) {
+  if (record.message) return record_fed_events(venue_, record, /*order_count=*/0);
   StreamOffset& end_offset = end_offsets_[record.connection];
   SIM_REQUIRE(record.begin_offset == end_offset, "feed: ID {:x}: a record at {} follows offset {}",
               record.connection.get_value(), record.begin_offset.get_value(), end_offset.get_value());
@@ -72,6 +73,7 @@ void FeedProgram::verify_record(const FeedRecord& record) {
       "feed: ID {:x}: the record at {} has the wrong account or data", record.connection.get_value(),
       record.begin_offset.get_value());
   if (venue_.has_accounts) record_fed_orders(venue_, *terminal, record.data.size() / kOrderSize);
+  record_fed_events(venue_, record, record.data.size() / kOrderSize);
   terminal->fed_count += record.data.size() / kOrderSize;
   venue_.coverage["venue orders in the feed"] += record.data.size() / kOrderSize;
 }

@@ -42,6 +42,10 @@ class LedgerSession final : public Base {
     if (history_.has_accounts)
       StateWriter(output).write_fields(index == kOrderIndex ? add_account_order() : 0);
     this->write(output);
+    if (!history_.has_messages || !this->has_account_state()) return;
+    auto& messages = dynamic_cast<MessageLedger&>(this->template get_account_state<Account>());
+    if (index == kOrderIndex) messages.record_order();
+    messages.send_random_messages();
   }
 
   void handle_activation(ActivationCause cause) override {
@@ -133,6 +137,10 @@ std::unique_ptr<Session> make_session(Process& process, VenueHistory& history, c
 }  // namespace
 
 void LedgerApplication::write_fills() {
+  for (const std::string& name : list_permanent_accounts()) {
+    if (Account* book = get_server().find_account(name))
+      dynamic_cast<MessageLedger&>(*book).send_random_messages();
+  }
   for (const Session* listed : get_server().get_sessions()) {
     Session* session = get_server().find_session(listed->get_id());
     if (auto* whole = dynamic_cast<LedgerSession<WholeStateSession>*>(session)) {
@@ -156,12 +164,23 @@ std::unique_ptr<Session> LedgerApplication::restore_session(const SavedSession& 
 }
 
 std::unique_ptr<Account> LedgerApplication::create_account(const std::string& name) {
-  return make_ledger_account(name, std::nullopt);
+  history_.messages.existing_accounts.insert(name);
+  return attach_history(make_ledger_account(name, std::nullopt));
 }
 
 std::unique_ptr<Account> LedgerApplication::restore_account(const SavedAccount& saved) {
   ++history_.coverage["venue restored accounts"];
-  return make_ledger_account(saved.account, saved.state);
+  return attach_history(make_ledger_account(saved.account, saved.state));
+}
+
+std::unique_ptr<Account> LedgerApplication::attach_history(std::unique_ptr<Account> account) {
+  dynamic_cast<MessageLedger&>(*account).attach_history(*account, process_.get_environment().scheduler,
+                                                        history_);
+  return account;
+}
+
+std::vector<std::string> LedgerApplication::list_permanent_accounts() const {
+  return history_.has_messages ? kBookNames : std::vector<std::string>{};
 }
 
 void LedgerApplication::handle_move_report(const MoveReport& report) {

@@ -20,7 +20,7 @@ class LedgerApplication final : public hst::Application, public Authenticator {
  public:
   LedgerApplication(Process& process, VenueHistory& history) : process_(process), history_(history) {}
 
-  // Writes to each session of this node, frozen ones included.
+  // Writes to each session of this node, frozen ones included. Its books send messages.
   void write_fills();
 
   ApplicationProtocol get_protocol() const override {
@@ -30,10 +30,13 @@ class LedgerApplication final : public hst::Application, public Authenticator {
   std::unique_ptr<Session> restore_session(const SavedSession& saved) override;
   std::unique_ptr<Account> create_account(const std::string& name) override;
   std::unique_ptr<Account> restore_account(const SavedAccount& saved) override;
+  std::vector<std::string> list_permanent_accounts() const override;
   void handle_move_report(const MoveReport& report) override;
   void authenticate_logon(const AuthenticationRequest& request, Callback callback) override;
 
  private:
+  std::unique_ptr<Account> attach_history(std::unique_ptr<Account> account);
+
   Process& process_;
   VenueHistory& history_;
 };

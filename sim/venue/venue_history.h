@@ -11,6 +11,7 @@
 #include "hst/events.h"
 #include "sim/simulator/coverage.h"
 #include "sim/simulator/fault_injector.h"
+#include "sim/venue/message_history.h"
 
 namespace hst::sim {
 
@@ -68,6 +69,7 @@ struct VenueHistory {
   std::size_t admission_node_count = 1;
   bool is_replicated = false;
   bool has_accounts = false;
+  bool has_messages = false;
   bool has_server_crashed = false;
   bool has_shutdown = false;
   bool has_ejection = false;
@@ -82,6 +84,7 @@ struct VenueHistory {
   std::map<std::string, std::map<std::uint64_t, std::size_t>> order_numbers;
   // For each account, the terminal of each of its orders in the feed.
   std::map<std::string, std::vector<std::size_t>> fed_terminals;
+  MessageHistory messages;
 };
 
 }  // namespace hst::sim

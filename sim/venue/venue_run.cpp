@@ -4,6 +4,7 @@
 #include "sim/simulator/replica_checks.h"
 #include "sim/simulator/violation.h"
 #include "sim/venue/edge_group.h"
+#include "sim/venue/message_ledger.h"
 #include "sim/venue/session_ends.h"
 #include "sim/venue/venue.h"
 #include "sim/venue/venue_checks.h"
@@ -19,13 +20,15 @@ class VenueRun {
  public:
   VenueRun(VenueSuite suite, std::uint64_t seed, bool is_tracing, Coverage& coverage)
       : has_edges_(suite == VenueSuite::kEdges),
-        has_accounts_(suite == VenueSuite::kAccounts || (has_edges_ && seed % 2 == 0)),
+        has_accounts_(suite == VenueSuite::kAccounts || suite == VenueSuite::kMessages ||
+                      (has_edges_ && seed % 2 == 0)),
         simulation_(seed, is_tracing),
         history_{.faults = faults_,
                  .coverage = coverage,
                  .admission_node_count = random_.draw_integer(1, 2),
                  .is_replicated = is_replicated_,
-                 .has_accounts = has_accounts_} {}
+                 .has_accounts = has_accounts_,
+                 .has_messages = suite == VenueSuite::kMessages} {}
 
   void run_phases() {
     add_terminal_hosts();
@@ -38,6 +41,8 @@ class VenueRun {
     schedule_events(random_.draw_log_uniform(1, 15), duration_ / 2, &VenueRun::start_terminal);
     schedule_events(random_.draw_log_uniform(1, 15), duration_, &VenueRun::run_operation);
     schedule_events(random_.draw_integer(0, 4), duration_, &VenueRun::inject_fault);
+    if (history_.has_messages)
+      schedule_events(random_.draw_log_uniform(1, 63), duration_, &VenueRun::run_book_operation);
     if (edges_) schedule_events(random_.draw_log_uniform(1, 63), duration_, &VenueRun::inject_edge_fault);
     simulation_.run_for(duration_ + 1ms);
     faults_.wait_for_recovery(1s);
@@ -167,6 +172,16 @@ class VenueRun {
     }
   }
 
+  // A fault right after the books' turns meets their messages on the way.
+  void run_book_operation() {
+    Host& gateway = draw_gateway();
+    if (random_.draw_bool(0.2))
+      return venue_.change_directory(
+          {.overrides = {{kBookNames[random_.draw_index(kBookNames.size())], gateway.get_name()}}});
+    venue_.write_fills(gateway);
+    if (random_.draw_bool(0.05)) schedule_events(1, 5ms, &VenueRun::inject_fault);
+  }
+
   // The members of an ejected gateway fence a connection whenever its client asks, also during a handoff.
   void change_drain_mark(const Host& gateway) {
     const bool is_marked = random_.draw_bool(0.6);
@@ -267,6 +282,7 @@ class VenueRun {
     if (is_replicated_) verify_feed(simulation_, history_);
     if (has_accounts_) verify_accounts(simulation_, history_);
     if (is_replicated_) abandon_sessions(simulation_, venue_, history_);
+    if (history_.has_messages) verify_messages(simulation_, history_);
     venue_.stop_feed();
     simulation_.run_to_completion();
   }

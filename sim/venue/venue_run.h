@@ -7,6 +7,7 @@ namespace hst::sim {
 enum class VenueSuite : std::uint8_t {
   kServer,
   kAccounts,  // The logs are replicated, and each account has a state.
+  kMessages,  // Like kAccounts. The accounts and two books also exchange messages.
   kEdges,     // The logs are replicated, and the terminals use edges. Even seeds have accounts.
 };
 
