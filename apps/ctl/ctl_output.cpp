@@ -65,7 +65,8 @@ void add_nodes(Output& output, const Directory& placement, const OperationResult
     };
     const std::string address = to_string(node.control_address);
     const bool is_ejected = is_reachable && placement.has_drain_mark(make_ejection_mark(node.name));
-    const std::string_view state = is_ejected ? "ejected" : to_string(status.state);
+    const bool is_warm = status.state == NodeState::kServing && placement.is_warm(node.name);
+    const std::string_view state = is_ejected ? "ejected" : is_warm ? "warm" : to_string(status.state);
     const double mean_ms = to_milliseconds(status.mean_order_latency);
     const double p99_ms = to_milliseconds(status.p99_order_latency);
     output.add_row(

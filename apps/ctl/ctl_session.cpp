@@ -126,7 +126,8 @@ int CtlSession::rebalance_connections() {
     const ClusterNode& node = *controller_.get_directory().find_node(name);
     if (node.role != NodeRole::kGateway || status.state != NodeState::kServing) continue;
     request.policy.targets.push_back(name);
-    loads.push_back({name, node.weight, status.order_rate, status.busiest_accounts});
+    loads.push_back({name, node.weight, status.order_rate, status.busiest_accounts, status.order_delay,
+                     controller_.get_directory().is_warm(name)});
   }
   if (loads.empty()) throw Error(ErrorKind::kSystem, R"(no gateway is serving; see "hst ctl status")");
   controller_.restrict_to_nodes(reachable_nodes);

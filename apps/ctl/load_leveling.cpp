@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "hst/node_load.h"
+
 namespace hst {
 namespace {
 
@@ -31,6 +33,16 @@ void remove_split_accounts(std::vector<GatewayLoad>& gateways) {
   }
 }
 
+// A slow gateway's present order rate exceeds its capacity, even if that rate is below the mean.
+void lower_slow_weights(std::vector<GatewayLoad>& gateways, const DelayLimits& limits) {
+  const double mean_load = compute_mean_load(gateways);
+  for (GatewayLoad& gateway : gateways) {
+    const double share = limits.compute_shed_share(gateway.order_delay);
+    if (share > 0 && gateway.order_rate > 0)
+      gateway.weight = (1 - share) * std::min(gateway.weight, gateway.order_rate / mean_load);
+  }
+}
+
 // Moves the account that most lowers the higher of the two loads, if that load then is below `max_load`.
 std::optional<AccountMove> apply_best_move(GatewayLoad& source, GatewayLoad& target, double max_load) {
   const auto compute_higher_load = [&](const AccountLoad& load) {
@@ -50,6 +62,10 @@ std::optional<AccountMove> apply_best_move(GatewayLoad& source, GatewayLoad& tar
 
 std::vector<AccountMove> plan_load_leveling(std::vector<GatewayLoad> gateways, double tolerance) {
   remove_split_accounts(gateways);
+  std::vector<Duration> order_delays;
+  std::ranges::transform(gateways, std::back_inserter(order_delays), &GatewayLoad::order_delay);
+  const DelayLimits limits{std::move(order_delays)};
+  lower_slow_weights(gateways, limits);
   const double mean_load = compute_mean_load(gateways);
   std::multimap<double, GatewayLoad*> gateway_by_load;
   for (GatewayLoad& gateway : gateways) gateway_by_load.emplace(get_load(gateway), &gateway);
@@ -57,11 +73,15 @@ std::vector<AccountMove> plan_load_leveling(std::vector<GatewayLoad> gateways, d
   std::vector<AccountMove> moves;
   while (gateway_by_load.size() > 1 && gateway_by_load.rbegin()->first > mean_load * (1 + tolerance)) {
     GatewayLoad& source = *gateway_by_load.extract(std::prev(gateway_by_load.end())).mapped();
-    GatewayLoad& target = *gateway_by_load.begin()->second;
+    const auto target_entry = std::ranges::find_if(gateway_by_load, [&](const auto& entry) {
+      return !entry.second->is_warm && limits.has_room(entry.second->order_delay);
+    });
+    if (target_entry == gateway_by_load.end()) break;
+    GatewayLoad& target = *target_entry->second;
     const auto move = apply_best_move(source, target, get_load(source) - kMinImprovement * mean_load);
     if (!move) continue;  // The source leaves the plan.
     moves.push_back(*move);
-    gateway_by_load.erase(gateway_by_load.begin());
+    gateway_by_load.erase(target_entry);
     gateway_by_load.emplace(get_load(source), &source);
     gateway_by_load.emplace(get_load(target), &target);
   }

@@ -111,6 +111,7 @@ struct NodeStatus {
   NodeState state = NodeState::kServing;
   std::uint64_t connection_count = 0;  // Terminal connections that the node owns.
   double order_rate = 0;               // Per second, over the last few seconds.
+  Duration order_delay{};              // As in NodeLoad, of the last second.
   std::vector<AccountLoad> busiest_accounts;
   ReplicationStatus replication;         // Its `log` is zero without replication.
   std::uint64_t queried_generation = 0;  // ReplicatedLog::get_newest_generation() of `queried_log`.

@@ -85,6 +85,9 @@ inline std::string make_key_revocation(const std::string& key_fingerprint) {
 inline std::string make_keep_logs_mark(const std::string& node_name) { return "keep-logs:" + node_name; }
 // A third one, beside the other two, for a gateway that the controller has found slow.
 inline std::string make_ejection_mark(const std::string& node_name) { return "ejected:" + node_name; }
+// It is in the same set, but drains nothing: a gateway that keeps its accounts, and should get no further
+// ones.
+inline std::string make_warm_mark(const std::string& node_name) { return "warm:" + node_name; }
 
 struct DirectoryChange {
   std::map<std::string, bool> drain_marks;  // Node name to whether it is marked.
@@ -119,6 +122,8 @@ class Directory {
   const DirectoryState& get_state() const { return state_; }
   const ClusterNode* find_node(std::string_view name) const;
   bool has_drain_mark(std::string_view name) const { return state_.drain_marks.contains(name); }
+  bool is_warm(const std::string& name) const { return has_drain_mark(make_warm_mark(name)); }
+  bool has_override(std::string_view account, std::string_view gateway_name) const;
   bool is_account_revoked(const std::string& account) const {
     return state_.revocations.contains(make_account_revocation(account));
   }

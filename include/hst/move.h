@@ -51,6 +51,7 @@ enum class MoveCause : std::uint8_t {
   kRebalance,    // `hst ctl rebalance`.
   kConvergence,  // The session was not on its account's gateway.
   kAccount,      // Another gateway owns the account's state, and has sessions of it.
+  kOverload,     // The controller has found the gateway warm.
 };
 
 // The result of one session's move.

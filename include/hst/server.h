@@ -40,7 +40,7 @@ struct ServerSettings {
   Duration convergence_delay = std::chrono::seconds{3};
   // Like a terminal's failover_timeout, for an account whose owner does not answer a message.
   Duration message_failover_timeout = std::chrono::seconds{3};
-  // Whether the controller drains a gateway whose orders wait much longer than the others'.
+  // Whether the controller moves accounts off a gateway whose orders wait much longer than the others'.
   bool eject_slow_gateways = true;
   // The names in the kClient certificates that may issue control requests and read the feed.
   std::vector<std::string> operators{std::string{kOperatorName}};
@@ -142,6 +142,8 @@ class Server {
   std::optional<NodeLoad> poll_load();
   // The answer to a StatusRequest with default values.
   NodeStatus get_status() const;
+  // Applies the controller's answer to those reports. A draining node ignores it.
+  void shed_load(const ShedLoad& request);
   // Only members are peers. A change of this node's drain mark starts or ends a drain.
   void set_directory(DirectoryState state);
   // Like set_directory(). An override or a revocation costs only the time for the sessions that it concerns.

@@ -56,6 +56,7 @@ struct LoadConfig {
   double slow_cpu_share =
       0;  // In the fault, the first gateway gets this share of the CPU that it used before.
   bool ejects_slow_gateways = false;
+  bool ejects_last_gateway = false;  // After the warm-up, as an operator would.
   // From the start of the fault until the first gateway's machine is destroyed. Zero is never.
   Duration kill_delay{};
   double drained_share = 0;      // Of the gateways.

@@ -31,7 +31,7 @@ constexpr double kLogonsPerNode = 1000;  // Per second.
 constexpr Duration kWarmUpDuration = 1s;
 constexpr double kSpareWeight = 1e-9;
 constexpr Duration kMaxWait = 60s;
-constexpr Duration kControllerDelay = 60ms;  // From a load report until the nodes have the ejection.
+constexpr Duration kControllerDelay = 60ms;  // From a load report until the nodes have the decision.
 
 class LoadRun {
  public:
@@ -62,6 +62,8 @@ class LoadRun {
     record_.samples.push_back(take_sample());
     if (classifier_) classifier_->take_counts();
 
+    if (config_.ejects_last_gateway)
+      apply_decision({LoadController::make_ejection(get_gateways()[config_.gateway_count - 1]->get_name())});
     run_phase("1 steady", config_.steady_duration);
     if (config_.rebalance_duration > 0s) {
       start_rebalance();
@@ -73,7 +75,16 @@ class LoadRun {
     run_phase("4 tail", config_.tail_duration);
     history_.order_end_time = simulation_.get_time();
     std::ignore = simulation_.run_until([&] { return history_.unanswered_count == 0; }, 10s);
-    return analyze_run(config_, record_);
+    LoadResult result = analyze_run(config_, record_);
+    if (!controller_) return result;
+    for (const auto& [name, make_mark] :
+         {std::pair{"warm", &make_warm_mark}, {"ejected", &make_ejection_mark}}) {
+      result.values[fmt::format("all {} gateways", name)] = static_cast<double>(
+          std::ranges::count_if(get_gateways(), [&, make_mark = make_mark](const Host* gateway) {
+            return directory_.drain_marks.contains(make_mark(gateway->get_name()));
+          }));
+    }
+    return result;
   }
 
  private:
@@ -117,6 +128,7 @@ class LoadRun {
                     .max_sync_delay = 300us,
                     .core_pool = config_.core_count > 0 ? &core_pool_ : nullptr,
                     .socket_capacity = kSocketCapacity,
+                    .has_link_socket = config_.replica_count > 1,
                     .log = {.segment_size = 256 << 10},
                     .replication = {.replica_count = config_.replica_count}};
     node.program_factory = [this](Process& process, EndpointConfig endpoint) {
@@ -260,6 +272,7 @@ class LoadRun {
     Server& server = get_server(host);
     DirectoryState directory = directory_;
     if (directory.drain_marks.erase(host.get_name()) > 0) {
+      if (controller_) controller_->handle_drain(host.get_name());
       server.set_directory(std::move(directory));
       server.start_drain({.duration = config_.drain_duration});
     }
@@ -270,15 +283,21 @@ class LoadRun {
     controller_.emplace(directory_);
     for (Host* gateway : get_gateways()) {
       gateway->get_program<GatewayProgram>().set_load_callback([this, gateway](const NodeLoad& load) {
-        const DirectoryChange change =
-            controller_->handle_report(gateway->get_name(), load, simulation_.get_time());
-        if (change.drain_marks.empty()) return;
-        directory_.apply_change(change);
-        for (Host* host : simulation_.get_servers()) {
-          host->schedule_task(simulation_.get_time() + kControllerDelay,
-                              [host, change] { get_server(*host).apply_directory_change(change); });
-        }
+        apply_decision(controller_->handle_report(gateway->get_name(), load, simulation_.get_time()));
       });
+    }
+  }
+
+  void apply_decision(const LoadController::Decision& decision) {
+    directory_.apply_change(decision.change);
+    const TimePoint time = simulation_.get_time() + kControllerDelay;
+    for (Host* host : simulation_.get_servers()) {
+      if (!decision.change.drain_marks.empty())
+        host->schedule_task(
+            time, [host, change = decision.change] { get_server(*host).apply_directory_change(change); });
+      if (const auto entry = decision.shed_requests.find(host->get_name());
+          entry != decision.shed_requests.end())
+        host->schedule_task(time, [host, request = entry->second] { get_server(*host).shed_load(request); });
     }
   }
 

@@ -85,7 +85,7 @@ void add_options(CLI::App& app, LoadConfig& config, SweepOptions& sweep) {
   app.add_option("--burst", config.mean_burst_length, "Mean length of a loss burst")
       ->check(CLI::Range(1.0, 1e3));
   add_duration_option(app, "--burst-duration", config.mean_burst_duration, "Mean seconds of a loss burst");
-  app.add_option("--eject", config.ejects_slow_gateways, "Whether a controller ejects slow gateways");
+  app.add_option("--eject", config.ejects_slow_gateways, "Whether a controller relieves slow gateways");
   app.add_option("--slow-share", config.slow_cpu_share, "Of one gateway's CPU need, from the fault on")
       ->check(CLI::NonNegativeNumber);
   add_duration_option(app, "--kill", config.kill_delay, "Seconds into the fault; 0 destroys no gateway");

@@ -52,6 +52,7 @@ struct HostConfig {
   CpuCosts cpu_costs;
   CorePool* core_pool = nullptr;      // If set, each step needs one of its cores. It must outlive the host.
   std::size_t socket_capacity = 512;  // In datagrams.
+  bool has_link_socket = false;       // As in SocketConfig.
   std::size_t block_size = 512;       // Of its disk.
   DeliveryLogConfig log{.segment_size = 16 << 10};
   // The host supplies the names, the nodes, the storage settings and the callback.

@@ -5,6 +5,7 @@
 #include "sim/simulator/application.h"
 #include "sim/simulator/host.h"
 #include "sim/simulator/violation.h"
+#include "wire/packet_header.h"
 
 namespace hst::sim {
 namespace {
@@ -87,11 +88,16 @@ void Process::receive_datagram(Datagram datagram) {
 
 void Process::append_to_socket(Datagram datagram) {
   if (is_waiting_for_controller()) return;
-  if (socket_buffer_.size() >= host_.get_config().socket_capacity) {
+  const auto destination = host_.get_config().has_link_socket && core::is_protected_packet(datagram.bytes)
+                               ? core::decode_destination(datagram.bytes)
+                               : std::nullopt;
+  SocketBuffer& buffer =
+      destination && core::is_link_route(destination->route) ? link_socket_buffer_ : socket_buffer_;
+  if (buffer.size() >= host_.get_config().socket_capacity) {
     ++socket_drop_count_;
     return;
   }
-  socket_buffer_.emplace_back(std::move(datagram), get_local_time());
+  buffer.emplace_back(std::move(datagram), get_local_time());
   Scheduler& scheduler = environment_.scheduler;
   schedule_step(scheduler.get_time() +
                 scheduler.get_random().draw_duration(host_.get_config().max_wakeup_delay));
@@ -205,22 +211,30 @@ void Process::run_step() {
   schedule_disk_work();
 }
 
-void Process::read_socket() {
+void Process::read_buffer(SocketBuffer& buffer) {
+  const Duration max_cpu_time = step_cpu_time_ + kMaxIoTime;
   Endpoint& endpoint = program_->get_endpoint();
   const HostConfig& config = host_.get_config();
-  const std::uint64_t earlier_count = endpoint.get_statistics().datagrams_received;
-  if (std::exchange(reported_drop_count_, socket_drop_count_) < socket_drop_count_)
-    endpoint.report_socket_overflow();
-  while (!socket_buffer_.empty() && step_cpu_time_ < kMaxIoTime) {
-    const auto& [datagram, arrival_time] = socket_buffer_.front();
+  while (!buffer.empty() && step_cpu_time_ < max_cpu_time) {
+    const auto& [datagram, arrival_time] = buffer.front();
     if (config.queues_datagrams) {
       endpoint.queue_datagram(datagram.source, datagram.bytes, arrival_time);
     } else {
       endpoint.handle_datagram(datagram.source, datagram.bytes);
     }
     spend_cpu_time(config.cpu_costs.read + config.cpu_costs.kilobyte * std::ssize(datagram.bytes) / 1000);
-    socket_buffer_.pop_front();
+    buffer.pop_front();
   }
+}
+
+void Process::read_socket() {
+  Endpoint& endpoint = program_->get_endpoint();
+  const HostConfig& config = host_.get_config();
+  const std::uint64_t earlier_count = endpoint.get_statistics().datagrams_received;
+  if (std::exchange(reported_drop_count_, socket_drop_count_) < socket_drop_count_)
+    endpoint.report_socket_overflow();
+  read_buffer(socket_buffer_);
+  read_buffer(link_socket_buffer_);
   if (config.queues_datagrams) endpoint.handle_queued_datagrams(!socket_buffer_.empty());
   const auto handled_count =
       static_cast<Duration::rep>(endpoint.get_statistics().datagrams_received - earlier_count);

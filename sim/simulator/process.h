@@ -38,6 +38,8 @@ class Process : public std::enable_shared_from_this<Process> {
   bool transmit_datagram();
 
  private:
+  using SocketBuffer = std::deque<std::pair<Datagram, TimePoint>>;  // With their local arrival times.
+
   // Runs `method` at `time` unless the process has been destroyed.
   void schedule_call(TimePoint time, void (Process::*method)());
   // A node binds its port only after its fresh read.
@@ -51,6 +53,7 @@ class Process : public std::enable_shared_from_this<Process> {
   void run_step_if_due();
   void run_step_and_catch_failure();
   void run_step();
+  void read_buffer(SocketBuffer& buffer);
   void read_socket();
   void run_due_tasks();
   // Each returns the number of events or datagrams.
@@ -61,7 +64,8 @@ class Process : public std::enable_shared_from_this<Process> {
   Host& host_;
   LogStorage* storage_;
   Duration clock_offset_;
-  std::deque<std::pair<Datagram, TimePoint>> socket_buffer_;  // With their local arrival times.
+  SocketBuffer socket_buffer_;
+  SocketBuffer link_socket_buffer_;
   std::deque<Scheduler::Task> due_tasks_;
   TimePoint resume_time_;
   TimePoint step_time_ = kNever;

@@ -184,8 +184,8 @@ std::vector<std::string> LedgerApplication::list_permanent_accounts() const {
 }
 
 void LedgerApplication::handle_move_report(const MoveReport& report) {
-  static constexpr std::array kCauseNames = {"admission", "drain",       "request",
-                                             "rebalance", "convergence", "account"};
+  static constexpr std::array kCauseNames = {"admission",   "drain",   "request", "rebalance",
+                                             "convergence", "account", "overload"};
   ++history_.coverage[fmt::format("venue move by {}: {}", kCauseNames[static_cast<std::size_t>(report.cause)],
                                   report.outcome ? to_string(*report.outcome) : "no attempt")];
   if (report.cause != MoveCause::kDrain || report.outcome != HandoffOutcome::kCommitted) return;

@@ -46,6 +46,7 @@ class Connection : public HandoffHost {
   Side get_side() const { return side_; }
   bool is_in_group(const ConnectionGroup& group) const { return &group_ == &group; }
   bool is_established() const { return get_access() != Access::kNone; }
+  virtual bool is_handoff_source() const { return false; }
   bool is_recorded() const { return is_recorded_; }
   Capabilities get_peer_capabilities() const { return peer_capabilities_; }
 

@@ -34,6 +34,7 @@ class ServerConnection final : public Connection {
   void handle_datagram(const SocketAddress& address, ByteView datagram) override;
   std::optional<Transmit> poll_transmit(MutableByteView buffer) override;
   TimePoint get_deadline() const override;
+  bool is_handoff_source() const override { return std::holds_alternative<Leaving>(state_); }
   Status request_end(const EndRequestMessage& request) override {
     return apply_end_request(request, /*is_deferred=*/false);
   }

@@ -76,6 +76,7 @@ std::optional<Refusal> ClusterState::plan_drain_marks(const std::map<std::string
     const bool is_maintenance =
         get_mark(make_keep_logs_mark(name), member->state == MemberState::kMaintenance);
     NodeRecord record = *member;
+    record.is_warm = false;
     record.state = !is_marked       ? MemberState::kServing
                    : is_maintenance ? MemberState::kMaintenance
                                     : MemberState::kDraining;
@@ -172,7 +173,8 @@ ClusterState::Result ClusterState::plan_changes(const PublishNodes& request) con
   std::set<std::string_view> names;
   for (const ClusterNode& node : request.nodes) {
     const NodeRecord* member = find_member(node.name);
-    const NodeRecord record{member != nullptr ? member->state : MemberState::kServing, names.size(), node};
+    const NodeRecord record{member != nullptr ? member->state : MemberState::kServing, names.size(), node,
+                            member != nullptr && member->is_warm};
     if (!names.insert(node.name).second) return Refusal{fmt::format("duplicate node name {:?}", node.name)};
     plan_value(make_key(kNodePrefix, node.name), encode_node(record), changes);
   }
@@ -197,6 +199,16 @@ ClusterState::Result ClusterState::plan_changes(const SetEjection& request) cons
   NodeRecord record = *member;
   record.state = request.is_ejected ? MemberState::kEjected : MemberState::kServing;
   return RecordMap{{make_key(kNodePrefix, request.name), {encode_node(record)}}};
+}
+
+ClusterState::Result ClusterState::plan_changes(const SetWarmMark& request) const {
+  RecordMap changes;
+  if (const NodeRecord* member = find_member(request.name)) {
+    NodeRecord record = *member;
+    record.is_warm = request.is_warm;
+    plan_value(make_key(kNodePrefix, request.name), encode_node(record), changes);
+  }
+  return changes;
 }
 
 ClusterState::Result ClusterState::plan_changes(const RegisterProcess& request) const {

@@ -61,6 +61,7 @@ class ClusterState {
   Result plan_changes(const ChangeDirectory& request) const;
   Result plan_changes(const PublishNodes& request) const;
   Result plan_changes(const SetEjection& request) const;
+  Result plan_changes(const SetWarmMark& request) const;
   Result plan_changes(const RegisterProcess& request) const;
   Result plan_changes(const RecordLog& request) const;
   static Result plan_changes(const RebuildStore&) { return RecordMap{}; }

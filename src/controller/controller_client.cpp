@@ -155,6 +155,9 @@ void ControllerClient::handle_message(Link& link, Message message) {
                         [&](const StatusAnswer& answer) {
                           if (status_callback_) status_callback_(answer);
                         },
+                        [&](const ShedLoad& request) {
+                          if (shed_callback_) shed_callback_(request);
+                        },
                         [&](SpanStatus& status) { span_status_ = std::move(status); },
                         [&](const CommandResult& result) { deliver_result(result); },
                         [](const auto&) { throw_invalid_input("only a client may send this message"); }},

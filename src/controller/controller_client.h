@@ -58,6 +58,9 @@ class ControllerClient {
   std::uint64_t get_subscription_id() const { return request_.id; }
   // The last one that a controller has sent to this node.
   const SpanStatus& get_span_status() const { return span_status_; }
+  void set_shed_callback(std::function<void(const ShedLoad&)> callback) {
+    shed_callback_ = std::move(callback);
+  }
   // Why no controller answers, as far as that is known.
   std::string describe_delay() const;
   // Why the last link that was closed for this client's identity or view was closed. Empty if none was.
@@ -128,6 +131,7 @@ class ControllerClient {
   std::uint64_t last_command_id_ = 0;
   std::string rejection_;
   SpanStatus span_status_;
+  std::function<void(const ShedLoad&)> shed_callback_;
 };
 
 }  // namespace hst::controller

@@ -1,11 +1,12 @@
 #pragma once
 
-#include "controller/ejection_policy.h"
+#include "controller/gateway_history.h"
 #include "controller/publisher.h"
 
 namespace hst::controller {
 
-// Collects the gateways' load reports during one term, and requests what plan_ejections() returns.
+// Collects the gateways' load reports during one term, and requests what plan_moves() and plan_ejections()
+// return.
 class LoadMonitor {
  public:
   // The references must outlive the monitor.

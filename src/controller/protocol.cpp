@@ -37,20 +37,25 @@ struct nlohmann::adl_serializer<hst::LogRecord> {
 namespace hst {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides, revocations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IssuerSecret, id, secret)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeLoad, order_delay, order_rate)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeLoad, order_delay, order_rate, queue_delay, handoff_count)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShedLoad, share, max_account_rate, excluded_gateways)
 }  // namespace hst
 
 namespace hst::controller {
 namespace {
 
 // In the order of the variants' alternatives.
-constexpr std::string_view kRequestTypes[] = {"change_directory", "set_ejection",  "publish_nodes",
-                                              "register_process", "rebuild_store", "record_log"};
+constexpr std::string_view kRequestTypes[] = {"change_directory", "set_ejection",     "set_warm_mark",
+                                              "publish_nodes",    "register_process", "rebuild_store",
+                                              "record_log"};
 constexpr std::string_view kMessageTypes[] = {
-    "subscribe",           "request_page",    "record_page",    "confirm_version",       "command",
-    "announce_term",       "announce_delay",  "command_result", "request_released_view", "released_view",
-    "submit_request",      "look_up_records", "found_records",  "holder_report",         "span_status",
-    "present_link_secret", "link_key_page",   "node_load",      "status_query",          "status_answer"};
+    "subscribe",           "request_page",   "record_page",
+    "confirm_version",     "command",        "announce_term",
+    "announce_delay",      "command_result", "request_released_view",
+    "released_view",       "submit_request", "look_up_records",
+    "found_records",       "holder_report",  "span_status",
+    "present_link_secret", "link_key_page",  "node_load",
+    "status_query",        "status_answer",  "shed_load"};
 static_assert(std::size(kRequestTypes) == std::variant_size_v<Request>);
 static_assert(std::size(kMessageTypes) == std::variant_size_v<Message>);
 
@@ -76,6 +81,7 @@ Variant decode_variant(const nlohmann::json& object, TypeNames type_names) {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Version, term_id, number)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ChangeDirectory, change, clears_overrides, keeps_valid_groups)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SetEjection, name, is_ejected)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SetWarmMark, name, is_warm)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PublishNodes, nodes, lost_nodes)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RegisterProcess, name, incarnations, program_version)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RebuildStore, lost_nodes, status_secrets)

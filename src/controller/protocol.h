@@ -150,7 +150,7 @@ struct CommandResult {
 using Message = std::variant<Subscribe, RequestPage, RecordPage, ConfirmVersion, Command, AnnounceTerm,
                              AnnounceDelay, CommandResult, RequestReleasedView, ReleasedView, SubmitRequest,
                              LookUpRecords, FoundRecords, HolderReport, SpanStatus, PresentLinkSecret,
-                             LinkKeyPage, NodeLoad, StatusQuery, StatusAnswer>;
+                             LinkKeyPage, NodeLoad, StatusQuery, StatusAnswer, ShedLoad>;
 
 // Lines exclude the newline. The decoder throws Error.
 std::string encode_request(const Request& request);

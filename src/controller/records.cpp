@@ -11,6 +11,7 @@
 namespace hst::controller {
 namespace {
 
+constexpr std::size_t kWarmStateIndex = kMemberStateNames.size() - 1;
 // In the order of NodeRole.
 constexpr std::array<std::string_view, 2> kRoleNames{"admission", "gateway"};
 constexpr std::array kSharedAddressKinds{AddressKind::kControl, AddressKind::kPublic, AddressKind::kPeer};
@@ -40,21 +41,29 @@ TermRecord decode_term(std::string_view value) {
   return {reader.read_number(), reader.read_number() != 0};
 }
 
+std::string_view get_state_name(const NodeRecord& record) {
+  const bool is_warm = record.is_warm && record.state == MemberState::kServing;
+  return kMemberStateNames.at(is_warm ? kWarmStateIndex : static_cast<std::size_t>(record.state));
+}
+
 std::string encode_node(const NodeRecord& record) {
   const ClusterNode& node = record.node;
-  std::string text = fmt::format("{} {} {} {} ", kMemberStateNames.at(static_cast<std::size_t>(record.state)),
-                                 record.index, to_string(node.role), node.weight);
+  std::string text =
+      fmt::format("{} {} {} {} ", get_state_name(record), record.index, to_string(node.role), node.weight);
   for (const AddressKind kind : kSharedAddressKinds) text += node.format_address(kind) + ' ';
   return text + node.failure_domain;
 }
 
 NodeRecord decode_node(std::string_view name, std::string_view value) {
   FieldReader reader{value};
-  NodeRecord record{reader.read_choice<MemberState>(kMemberStateNames),
+  const auto state_index = reader.read_choice<std::size_t>(kMemberStateNames);
+  const bool is_warm = state_index == kWarmStateIndex;
+  NodeRecord record{is_warm ? MemberState::kServing : static_cast<MemberState>(state_index),
                     reader.read_number(),
                     {.name = std::string{name},
                      .role = reader.read_choice<NodeRole>(kRoleNames),
-                     .weight = reader.read_number<double>()}};
+                     .weight = reader.read_number<double>()},
+                    is_warm};
   if (!(record.node.weight > 0)) reader.throw_malformed_record();
   for (const AddressKind kind : kSharedAddressKinds) {
     if (const std::string address{reader.read_field()}; has_host_name(address)) {
@@ -120,6 +129,7 @@ DirectoryChange DirectoryDecoder::decode_changes(const RecordMap& changes) {
     change.drain_marks[make_keep_logs_mark(name)] = keeps_logs(node.state);
     if (node.state == MemberState::kEjected || previous.state == MemberState::kEjected)
       change.drain_marks[make_ejection_mark(name)] = node.state == MemberState::kEjected;
+    if (node.is_warm || previous.is_warm) change.drain_marks[make_warm_mark(name)] = node.is_warm;
     previous = std::move(node);
   }
   if (!have_members_changed) return change;

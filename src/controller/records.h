@@ -57,8 +57,9 @@ TermRecord decode_term(std::string_view value);
 
 // kEjected is kMaintenance that the controller has begun, and will end.
 enum class MemberState : std::uint8_t { kServing, kMaintenance, kDraining, kRemoved, kEjected };
-inline constexpr std::array<std::string_view, 5> kMemberStateNames{"serving", "maintenance", "draining",
-                                                                   "removed", "ejected"};
+// The last is kServing with NodeRecord::is_warm.
+inline constexpr std::array<std::string_view, 6> kMemberStateNames{"serving", "maintenance", "draining",
+                                                                   "removed", "ejected",     "warm"};
 inline bool keeps_logs(MemberState state) {
   return state == MemberState::kMaintenance || state == MemberState::kEjected;
 }
@@ -68,7 +69,10 @@ struct NodeRecord {
   std::uint64_t index = 0;  // In the published list.
   // Has only the fields that other processes use. Its host names are unresolved.
   ClusterNode node;
+  bool is_warm = false;  // Only in kServing. See make_warm_mark().
 };
+// One of kMemberStateNames.
+std::string_view get_state_name(const NodeRecord& record);
 std::string encode_node(const NodeRecord& record);
 NodeRecord decode_node(std::string_view name, std::string_view value);
 

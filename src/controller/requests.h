@@ -30,6 +30,12 @@ struct SetEjection {
   bool is_ejected = false;
 };
 
+// It has an effect only in the state kServing.
+struct SetWarmMark {
+  std::string name;
+  bool is_warm = false;
+};
+
 struct RegisterProcess {
   std::string name;
   // The latest ones on the node's disk, which has synced them. The last is that of this process.
@@ -49,8 +55,8 @@ struct RebuildStore {
   std::vector<Secret> status_secrets;
 };
 
-using Request =
-    std::variant<ChangeDirectory, SetEjection, PublishNodes, RegisterProcess, RebuildStore, RecordLog>;
+using Request = std::variant<ChangeDirectory, SetEjection, SetWarmMark, PublishNodes, RegisterProcess,
+                             RebuildStore, RecordLog>;
 
 // Whether a node may send `request` in SubmitRequest. An operator may send no such request.
 inline bool is_node_request(const Request& request) { return std::holds_alternative<RecordLog>(request); }

@@ -8,7 +8,7 @@ void collect_state_metrics(MetricWriter& writer, const ClusterState& state, cons
   std::map<std::string, std::uint64_t> version_counts;
   std::uint64_t absent_count = 0;
   for (const auto& [name, record] : state.get_nodes()) {
-    ++node_counts[kMemberStateNames.at(static_cast<std::size_t>(record.state))];
+    ++node_counts[get_state_name(record)];
     if (const ClientLink* link = publisher.find_node_link(name)) {
       ++version_counts[link->subscription.process.program_version];
     } else if (record.state == MemberState::kServing || record.state == MemberState::kEjected) {

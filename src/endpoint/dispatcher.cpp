@@ -8,6 +8,9 @@ namespace {
 
 // A connection yields to the other ready ones after about one segmentation-offload send.
 constexpr std::size_t kMaxTurnSize = 62'000;
+// Behind a longer queue, the packets of a connection that is leaving overtake the orders, its own earlier
+// ones included. Its READY would otherwise wait for the overload that only its handoff can end.
+constexpr Duration kMinOvertakenDelay = 50ms;
 
 std::optional<HandshakePacket> decode_handshake_packet(ByteView datagram) {
   if (datagram.empty() || datagram.front() != HandshakePacket::kType) return std::nullopt;
@@ -189,7 +192,8 @@ IngressQueue::Classification Dispatcher::classify_datagram(ByteView datagram) co
   // The route may belong to a handshake whose last flight is queued.
   if (destination && connection == nullptr) return {TrafficClass::kInProgress, destination->route};
   if (connection == nullptr || connection->is_in_group(context_.links)) return {TrafficClass::kControl};
-  return {connection->is_established() ? TrafficClass::kEstablished : TrafficClass::kInProgress,
+  const bool is_relief = context_.queue_delay >= kMinOvertakenDelay && connection->is_handoff_source();
+  return {connection->is_established() && !is_relief ? TrafficClass::kEstablished : TrafficClass::kInProgress,
           destination->route};
 }
 

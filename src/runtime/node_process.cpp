@@ -112,6 +112,8 @@ bool NodeProcess::start_server(const ApplicationFactory& factory,
   directory_.get_node_client().get_client().request_link_keys(server_->get_endpoint());
   directory_.get_node_client().get_client().set_status_source(
       [this] { return encode_control_reply({.body = server_->get_status()}); });
+  directory_.get_node_client().get_client().set_shed_callback(
+      [this](const ShedLoad& request) { server_->shed_load(request); });
   directory_.get_node_client().wake_driver();
   bind_sockets();
   loop_.add_batch_callback([this] {

@@ -35,9 +35,10 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ReplicationStatus, log, generati
                                                 failure_domain_count, lost_ranges, account_blockers)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(FeedConsumerStatus, name, is_connected, lag)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeStatus, pid, state, connection_count, order_rate,
-                                                busiest_accounts, replication, queried_generation, consumers,
-                                                retained_duration, program_version, start_id, cpu_load,
-                                                mean_order_latency, p99_order_latency)
+                                                order_delay, busiest_accounts, replication,
+                                                queried_generation, consumers, retained_duration,
+                                                program_version, start_id, cpu_load, mean_order_latency,
+                                                p99_order_latency)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LocatedConnection, id, epoch, client_address, rtt, loss_rate)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(SessionsRequest, first_index, account_prefix)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ListedSession, account, connection, order_rate, unsaved_size,

@@ -333,6 +333,7 @@ NodeStatus ControlService::get_status(const StatusRequest& request) const {
                     .state = get_node_state(),
                     .connection_count = context_.sessions.select_hosts(is_counted).size(),
                     .order_rate = context_.metrics.order_rate.get_rate(now),
+                    .order_delay = context_.metrics.order_latency.get_recent_delay(now),
                     .busiest_accounts = find_busiest_accounts(context_.sessions, now, request.account_limit),
                     .program_version = std::string{get_program_version()},
                     .start_id = static_cast<std::uint64_t>(start_time_.time_since_epoch().count()),

@@ -147,6 +147,11 @@ const ClusterNode* Directory::find_node(std::string_view name) const {
   return entry == member_indexes_.end() ? nullptr : &state_.members[entry->second];
 }
 
+bool Directory::has_override(std::string_view account, std::string_view gateway_name) const {
+  const auto entry = state_.overrides.find(escape_account(account));
+  return entry != state_.overrides.end() && entry->second == gateway_name;
+}
+
 const ClusterNode* Directory::find_gateway(std::string_view account, const GatewayFilter& is_eligible) const {
   const auto passes_filter = [&](const ClusterNode& node) { return !is_eligible || is_eligible(node); };
   if (const auto entry = state_.overrides.find(escape_account(account)); entry != state_.overrides.end()) {

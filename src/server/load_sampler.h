@@ -19,15 +19,22 @@ class LoadSampler {
   }
 
   // Returns the delay of an interval that has just ended, if a report is due. `queue_delay` is the
-  // endpoint's. It counts if no order has been saved, as on a node that only reads its socket.
-  std::optional<Duration> poll_delay(TimePoint now, Duration queue_delay) {
-    if (now < interval_end_ || (order_count_ == 0 && queue_delay < kSlowOrderDelay)) return std::nullopt;
+  // endpoint's. If no order has been saved, as on a node that only reads its socket, the result is that
+  // delay or `unsaved_age`, the age of the oldest order that is not saved.
+  std::optional<Duration> poll_delay(TimePoint now, Duration queue_delay, Duration unsaved_age) {
+    if (now < interval_end_ || (order_count_ == 0 && queue_delay < kMinWarmDelay)) return std::nullopt;
     interval_end_ = now + kInterval;
-    const Duration delay = order_count_ == 0 ? queue_delay : take_order_delay(now);
-    const bool is_slow = delay >= kSlowOrderDelay;
+    const Duration delay = order_count_ == 0 ? std::max(queue_delay, unsaved_age) : take_order_delay(now);
+    recent_delay_ += (delay - recent_delay_) / (kReportInterval / kInterval);
+    const bool is_slow = delay >= kMinWarmDelay;
     if (!std::exchange(was_slow_, is_slow) && !is_slow && now < next_report_time_) return std::nullopt;
     next_report_time_ = now + kReportInterval;
     return delay;
+  }
+
+  // A moving average of the intervals' delays, or zero if the node has been idle for a second.
+  Duration get_recent_delay(TimePoint now) const {
+    return interval_end_ > now - kReportInterval ? recent_delay_ : Duration{};
   }
 
  private:
@@ -45,6 +52,7 @@ class LoadSampler {
     return std::max(latency - 2 * std::min(min_latencies_[0], min_latencies_[1]), Duration{});
   }
 
+  Duration recent_delay_{};
   Duration latency_sum_{};
   std::uint64_t order_count_ = 0;
   TimePoint interval_end_ = TimePoint::min();

@@ -41,8 +41,10 @@ class OrderLatencyMeter {
 
   const DurationHistogram& get_histogram() const { return histogram_; }
   DurationHistogram get_recent_histogram(TimePoint now) const { return recent_histogram_.sum_windows(now); }
+  Duration get_recent_delay(TimePoint now) const { return sampler_.get_recent_delay(now); }
   std::optional<Duration> poll_delay(const Endpoint& endpoint, TimePoint now) {
-    return sampler_.poll_delay(now, endpoint.get_queue_delay());
+    return sampler_.poll_delay(now, endpoint.get_queue_delay(),
+                               batches_.empty() ? Duration{} : now - batches_.front().arrival_time);
   }
 
  private:

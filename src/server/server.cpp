@@ -5,6 +5,7 @@
 #include "server/account_keeper.h"
 #include "server/ended_sessions.h"
 #include "server/event_router.h"
+#include "server/load_shedder.h"
 #include "server/message_service.h"
 #include "server/shutdown.h"
 #include "support/errors.h"
@@ -272,7 +273,16 @@ std::optional<NodeLoad> Server::poll_load() {
   const std::optional<Duration> delay =
       metrics.order_latency.poll_delay(implementation_->endpoint, get_time());
   if (!delay) return std::nullopt;
-  return NodeLoad{*delay, metrics.order_rate.get_rate(get_time())};
+  const auto handoffs = metrics.attempts_by_outcome.find(to_string(HandoffOutcome::kCommitted));
+  return NodeLoad{*delay, metrics.order_rate.get_rate(get_time()),
+                  implementation_->endpoint.get_queue_delay(),
+                  handoffs == metrics.attempts_by_outcome.end() ? 0 : handoffs->second};
+}
+
+void Server::shed_load(const ShedLoad& request) {
+  Implementation& parts = *implementation_;
+  if (!parts.drainer.is_draining())
+    server::shed_load(parts.context, parts.scheduler, parts.operations, request);
 }
 
 NodeStatus Server::get_status() const { return implementation_->control.get_status({}); }

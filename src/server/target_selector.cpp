@@ -73,9 +73,16 @@ const ClusterNode* TargetSelector::find_target(std::string_view account, const M
     return gateway.name != context_.self.name && plan.allows_target(gateway.name) && filter(gateway);
   };
   const Directory& directory = context_.directory;
-  if (plan.allows_fallback()) return directory.find_gateway(account, is_eligible);
+  const auto is_preferred = [&](const ClusterNode& gateway) {
+    return is_eligible(gateway) &&
+           (!directory.is_warm(gateway.name) || directory.has_override(account, gateway.name));
+  };
+  if (plan.allows_fallback()) {
+    const ClusterNode* gateway = directory.find_gateway(account, is_preferred);
+    return gateway != nullptr ? gateway : directory.find_gateway(account, is_eligible);
+  }
   const ClusterNode* gateway = directory.find_gateway(account);
-  return gateway != nullptr && is_eligible(*gateway) ? gateway : nullptr;
+  return gateway != nullptr && is_preferred(*gateway) ? gateway : nullptr;
 }
 
 const TargetSelector::Refusal* TargetSelector::find_refusal(const std::string& name) const {

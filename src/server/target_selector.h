@@ -38,7 +38,8 @@ class TargetSelector {
   explicit TargetSelector(const Context& context) : context_(context) {}
 
   // Both return the highest-ranked other gateway that `plan` allows, or null. An available gateway is one
-  // that is not silent and has not refused recently.
+  // that is not silent and has not refused recently. A warm one comes last, and gets no session back, unless
+  // an override names it.
   const ClusterNode* find_eligible(std::string_view account, const MovePlan& plan) const;
   const ClusterNode* find_available(std::string_view account, const MovePlan& plan) const;
   // Instead of the plan's avoided_target, it avoids as many of the last `avoided_targets` as it can.

@@ -70,6 +70,18 @@ TEST(ClusterStateTest, OperatorsDrainReplacesAnEjectionAndOutlastsIt) {
   }
 }
 
+TEST(ClusterStateTest, DrainOrUndrainRemovesAWarmMark) {
+  Replica replica;
+  replica.commit_request(SetWarmMark{"a", true});
+  EXPECT_THAT(replica.get_directory().drain_marks, ElementsAre("warm:a"));
+  replica.commit_request(ChangeDirectory{{.drain_marks = {{"a", false}}}});
+  EXPECT_THAT(replica.get_directory().drain_marks, ElementsAre());
+  replica.commit_request(SetWarmMark{"a", true});
+  replica.commit_request(ChangeDirectory{{.drain_marks = {{"a", true}}}});
+  replica.commit_request(SetWarmMark{"a", true});
+  EXPECT_THAT(replica.get_directory().drain_marks, ElementsAre("a"));
+}
+
 TEST(ClusterStateTest, InvalidRequestsAreRefusedWithoutAChange) {
   const std::pair<Request, const char*> test_cases[] = {
       {make_override("alice", "z"), "not a gateway"},

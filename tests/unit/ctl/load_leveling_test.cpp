@@ -27,6 +27,20 @@ TEST(LoadLevelingTest, PlansNoMoveWithoutBenefit) {
     EXPECT_TRUE(plan_load_leveling(gateways, 0.1).empty()) << name;
 }
 
+TEST(LoadLevelingTest, MovesAccountsOffASlowGatewayAndNotOntoIt) {
+  // The slow gateway saves fewer orders than it gets, so it seems to have the lowest load.
+  const auto plan = plan_load_leveling({{"slow", 1, 60, {{"a", 30}, {"b", 25}}, std::chrono::seconds{1}},
+                                        {.name = "marked", .is_warm = true},
+                                        {"x", 1, 100, {{"c", 20}, {"d", 20}}},
+                                        {"y", 1, 100, {{"e", 20}, {"f", 20}}}},
+                                       0.1);
+  ASSERT_EQ(plan.size(), 2);
+  for (const AccountMove& move : plan) {
+    EXPECT_EQ(move.source, "slow");
+    EXPECT_TRUE(move.target == "x" || move.target == "y") << move.target;
+  }
+}
+
 TEST(LoadLevelingTest, LevelsManyGatewaysAndMovesEachAccountOnce) {
   std::mt19937_64 random{1};
   std::vector<GatewayLoad> gateways(1000);
