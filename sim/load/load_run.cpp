@@ -77,13 +77,8 @@ class LoadRun {
     std::ignore = simulation_.run_until([&] { return history_.unanswered_count == 0; }, 10s);
     LoadResult result = analyze_run(config_, record_);
     if (!controller_) return result;
-    for (const auto& [name, make_mark] :
-         {std::pair{"warm", &make_warm_mark}, {"ejected", &make_ejection_mark}}) {
-      result.values[fmt::format("all {} gateways", name)] = static_cast<double>(
-          std::ranges::count_if(get_gateways(), [&, make_mark = make_mark](const Host* gateway) {
-            return directory_.drain_marks.contains(make_mark(gateway->get_name()));
-          }));
-    }
+    result.values["all warm gateways"] = count_marks(make_warm_mark(""));
+    result.values["all ejected gateways"] = count_marks(make_ejection_mark(""));
     return result;
   }
 
@@ -95,6 +90,10 @@ class LoadRun {
     return get_gateways()
         .first(config_.gateway_count)
         .last(std::lround(config_.drained_share * static_cast<double>(config_.gateway_count)));
+  }
+  double count_marks(const std::string& prefix) const {
+    return static_cast<double>(std::ranges::count_if(
+        directory_.drain_marks, [&](const std::string& mark) { return mark.starts_with(prefix); }));
   }
   static Server& get_server(const Host& host) { return host.get_program<GatewayProgram>().get_server(); }
 
