@@ -127,11 +127,21 @@ void SegmentSender::restart_probe_timer(TimePoint now) {
   probe_deadline_ = now + get_timeout().get_interval(now - silence_start_time_);
 }
 
+// A client that has received a reply reports by itself when it has saved it. An edge does so only after its
+// terminal, up to 1 s later. A probe could only recover the loss of that ACK, for which no byte waits.
+bool SegmentSender::is_reply_held(TimePoint now, const SendBuffer& buffer) const {
+  constexpr Duration kMaxHoldTime = 2s;
+  return is_ack_late_ && buffer.get_unreceived_ranges().empty() &&
+         buffer.get_sent_offset() == buffer.get_end_offset() && now - silence_start_time_ < kMaxHoldTime;
+}
+
 // One timer recovers a lost last packet, a lost ACK and a lost window update.
 void SegmentSender::handle_timeout(TimePoint now, SendBuffer& buffer) {
   if (now >= recovery_.get_loss_deadline()) recovery_.detect_losses(now, buffer.get_sent_ranges());
   if (!buffer.is_awaiting_peer()) {
     silence_start_time_ = probe_deadline_ = kNever;
+  } else if (now >= probe_deadline_ && is_reply_held(now, buffer)) {
+    restart_probe_timer(now);
   } else if (now >= probe_deadline_) {
     const Duration queue_delay = local_queue_delay_ + estimate_peer_delay(now);
     due_probe_count_ = 1 + get_budget(queue_delay, /*has_timed_out=*/timeout_count_ == 0).get_copy_count();

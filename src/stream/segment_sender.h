@@ -50,6 +50,7 @@ class SegmentSender {
 
  private:
   void apply_range_report(const RangeReportFrame& report, SendBuffer& buffer);
+  bool is_reply_held(TimePoint now, const SendBuffer& buffer) const;
   void restart_probe_timer(TimePoint now);
   // The part of the RTT that may be a wait for CPU time.
   Duration get_host_delay() const;

@@ -27,6 +27,7 @@ struct EndpointPair : testing::Test {
         sender->advance_time(now);
         while (const std::optional<Event> event = sender->poll_event()) {
           if (std::holds_alternative<Accepted>(event->details)) server_handles.push_back(event->handle);
+          if (sender == &client && !is_client_consuming) continue;
           const ByteView input = sender->peek(event->handle);
           sender->consume(event->handle,
                           sender == &server ? server.write(event->handle, input).size : input.size());
@@ -62,6 +63,7 @@ struct EndpointPair : testing::Test {
                   now};
   std::vector<ConnectionHandle> client_handles;
   std::vector<ConnectionHandle> server_handles;
+  bool is_client_consuming = true;
   std::function<void(const Transmit&)> transmit_callback;
   Bytes buffer = Bytes(kMaxDatagramSize);
 };
