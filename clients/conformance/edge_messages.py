@@ -27,6 +27,7 @@ class Code(enum.IntEnum):
     UNSPECIFIED = 0
     DRAINING = 1
     SHUTTING_DOWN = 2
+    WRONG_ROLE = 7
     UNAUTHORIZED = 8
     TIMEOUT = 12
     NOT_RESUMABLE = 14

@@ -19,6 +19,14 @@ struct EtcdConfig {
   std::filesystem::path key_file;
 };
 
+// The IP addresses whose first `prefix_length` bits are those of `address`, in the IPv4-mapped form for IPv4.
+struct Subnet {
+  SocketAddress address;
+  unsigned prefix_length = 128;
+
+  bool contains(const SocketAddress& other) const;
+};
+
 // An [[edges]] table. Each address is "HOST:PORT", or empty if the edge has none.
 struct ClusterEdge {
   std::string name;
@@ -31,6 +39,8 @@ struct ClusterEdge {
   std::filesystem::path certificate_file;
   std::filesystem::path key_file;
   std::filesystem::path client_authority_file;  // For plain_listen_address.
+  std::filesystem::path client_crl_file;        // Optional.
+  std::vector<Subnet> proxy_addresses;          // Their connections start with a PROXY header.
   std::vector<std::string> allowed_origins;
   Duration failover_timeout = std::chrono::seconds{1};
   std::size_t max_connections = 100'000;

@@ -38,6 +38,8 @@ struct EndpointStatistics {
       0;  // Completed handshakes of resumes and links that needed no certificate.
   std::uint64_t retries_sent = 0;
   std::uint64_t status_queries_answered = 0;
+  // Cleartext packets and acknowledgements. Unlike repeated data, they show that the peer receives packets.
+  std::uint64_t answers_received = 0;
   std::array<std::uint64_t, kDropReasonCount> drops{};  // Indexed by DropReason.
 
   // Gauges.

@@ -1,6 +1,7 @@
 #include "hst/cluster_file.h"
 
 #include <absl/strings/ascii.h>
+#include <absl/strings/numbers.h>
 
 #include <algorithm>
 #include <map>
@@ -133,18 +134,35 @@ constexpr std::pair<const char*, std::string ClusterEdge::*> kEdgeAddressKeys[] 
     {"metrics_address", &ClusterEdge::metrics_address},
     {"udp_address", &ClusterEdge::udp_address}};
 
+Subnet parse_subnet(const std::string& text) try {
+  const std::string host = text.substr(0, text.find('/'));
+  const bool is_ipv6 = host.find(':') != std::string::npos;
+  const unsigned max_length = is_ipv6 ? 128 : 32;
+  unsigned length = max_length;
+  if (host != text && (!absl::SimpleAtoi(text.substr(host.size() + 1), &length) || length > max_length))
+    throw_invalid_input("invalid prefix length");
+  return {parse_address(is_ipv6 ? "[" + host + "]:0" : host + ":0"), 128 - max_length + length};
+} catch (const Error&) {
+  throw_invalid_input(R"(expected an IP address or a subnet, such as "10.0.0.7" or "2001:db8::/32")");
+}
+
 void read_edge(const TomlValue& table, ClusterConfig& cluster) {
   const Path base_directory = cluster.path.parent_path();
   ClusterEdge edge{.name = read_node_name(table.get("name")),
                    .listen_address = table.get("address").as_string(),
                    .certificate_file = read_path(table, "certificate_file", base_directory),
                    .key_file = read_path(table, "key_file", base_directory),
-                   .client_authority_file = read_path(table, "client_authority_file", base_directory)};
+                   .client_authority_file = read_path(table, "client_authority_file", base_directory),
+                   .client_crl_file = read_path(table, "client_crl_file", base_directory)};
   for (const auto& [key, member] : kEdgeAddressKeys) {
     const auto value = table.find(key);
     if (!value) continue;
     value->parse_with(has_host_name);
     edge.*member = value->as_string();
+  }
+  if (const auto value = table.find("proxy_addresses")) {
+    for (const TomlValue& subnet : value->as_list())
+      edge.proxy_addresses.push_back(subnet.parse_with(parse_subnet));
   }
   if (const auto value = table.find("allowed_origins")) {
     for (const TomlValue& origin : value->as_list()) {
@@ -161,6 +179,8 @@ void read_edge(const TomlValue& table, ClusterConfig& cluster) {
     table.fail("key_file requires certificate_file");
   if (edge.plain_listen_address.empty() != edge.client_authority_file.empty())
     table.fail("plain_listen_address and client_authority_file must be set together");
+  if (edge.client_authority_file.empty() && !edge.client_crl_file.empty())
+    table.fail("client_crl_file requires client_authority_file");
   if (std::ranges::count(cluster.edges, edge.name, &ClusterEdge::name) +
           std::ranges::count(cluster.nodes, edge.name, &ClusterNode::name) +
           std::ranges::count(cluster.controllers, edge.name, &ClusterNode::name) >
@@ -266,6 +286,13 @@ std::string format_node(const ClusterNode& node) {
 }
 
 }  // namespace
+
+bool Subnet::contains(const SocketAddress& other) const {
+  for (unsigned index = 0; index < prefix_length; ++index) {
+    if ((address.ip[index / 8] ^ other.ip[index / 8]) & (0x80 >> index % 8)) return false;
+  }
+  return true;
+}
 
 // A name that does not resolve makes one node unreachable for a time, and not the file invalid.
 std::vector<SocketAddress> try_resolve_addresses(const std::string& text) try {

@@ -331,6 +331,7 @@ void Connection::receive_packet(const Packet& packet) {
   }
   is_peer_congested_ = packet.find_frame<CongestedFrame>() != nullptr;
   const Duration earlier_rtt = stream_.get_latest_rtt();
+  const StreamOffset earlier_saved_offset = stream_.get_send_buffer().get_saved_offset();
   const bool is_kept =
       stream_.handle_packet(context_.now, packet, channel_->is_in_order(packet), get_reply_delay());
   if (group_.profile.is_peer_link && stream_.get_peer_queue_delay() > 0s)
@@ -347,6 +348,10 @@ void Connection::receive_packet(const Packet& packet) {
       failure_detector_.record_activity(context_.now);
     }
   }
+  if (stream_.get_latest_rtt() != earlier_rtt ||
+      stream_.get_send_buffer().get_saved_offset() != earlier_saved_offset ||
+      (!packet.header.segment && packet.find_frame<PingFrame>() == nullptr))
+    ++context_.statistics.answers_received;
   if (!is_kept) context_.count_drop(DropReason::kBufferLimit);
   channel_->record_packet(context_.now, packet, is_kept);
   // After a burst with loss, these allocations would keep all pages of the burst resident.

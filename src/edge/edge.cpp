@@ -10,11 +10,13 @@ namespace {
 
 // Sessions have no timers. Each is checked twice in a failover_timeout, in slices of a fraction of 1 ms.
 constexpr std::size_t kSliceCount = 50;
+// An isolated edge checks this many slices at a time, so that its terminals leave together.
+constexpr std::size_t kIsolatedSliceCount = 10;
 constexpr Duration kMaxSweepInterval = std::chrono::milliseconds{500};
 // 1,000 each second, and each costs the next edge three handshakes.
 constexpr std::size_t kMaxSliceDrainCount = 10;
 // A load balancer then tries this edge again, because nothing else would make it contact the cluster.
-constexpr Duration kIsolationLifetime = std::chrono::seconds{10};
+constexpr Duration kUnreadinessLifetime = std::chrono::seconds{10};
 
 }  // namespace
 
@@ -35,36 +37,46 @@ void Edge::advance_time() {
   const TimePoint now = get_time();
   if (now < next_slice_time_) return;
   next_slice_time_ = now + std::min(config_.failover_timeout / 2, kMaxSweepInterval) / kSliceCount;
-  const std::uint64_t datagram_count = client_.get_endpoint().get_statistics().datagrams_received;
-  if (std::exchange(datagram_count_, datagram_count) != datagram_count) {
-    last_datagram_time_ = now;
+  const std::uint64_t answer_count = client_.get_endpoint().get_statistics().answers_received;
+  if (std::exchange(answer_count_, answer_count) != answer_count) {
+    last_answer_time_ = now;
     isolation_end_time_ = {};
   }
   verifier_.apply_timeouts();
-  const std::size_t end_index = sessions_.size() * (next_slice_index_ + 1) / kSliceCount;
+  next_slice_index_ = std::min(next_slice_index_ + (is_isolated() ? kIsolatedSliceCount : 1), kSliceCount);
+  const std::size_t end_index = sessions_.size() * next_slice_index_ / kSliceCount;
   std::size_t drain_count = 0;
   for (; next_session_index_ < end_index; ++next_session_index_) {
     Session& session = *sessions_[next_session_index_];
     if (is_draining_ && drain_count < kMaxSliceDrainCount && session.try_drain()) ++drain_count;
     session.apply_timeouts();
   }
-  next_slice_index_ = (next_slice_index_ + 1) % kSliceCount;
-  if (next_slice_index_ == 0) next_session_index_ = 0;
+  if (next_slice_index_ == kSliceCount) next_slice_index_ = next_session_index_ = 0;
 }
 
 LogonOptions Edge::make_logon_options(std::string_view token, const EdgeLogon& logon) const {
   std::array<std::uint8_t, sizeof(std::size_t)> random_bytes{};
   config_.random_source(random_bytes);
-  return {.servers = config_.admission_nodes,
-          .first_server_index = std::bit_cast<std::size_t>(random_bytes),
-          .token = std::string{token},
-          .failover_timeout = config_.failover_timeout,
-          .edge = logon};
+  LogonOptions options{.servers = config_.admission_nodes,
+                       .first_server_index = std::bit_cast<std::size_t>(random_bytes),
+                       .token = std::string{token},
+                       .failover_timeout = config_.failover_timeout,
+                       .edge = logon};
+  // One silent admission node must not look like isolation.
+  options.attempt_interval = std::min(options.attempt_interval, config_.failover_timeout / 2);
+  return options;
+}
+
+void Edge::report_failed_logon(const SocketAddress& client_address, const Closed& closed) {
+  if (config_.failed_logon_callback) config_.failed_logon_callback(client_address, closed);
+  if (closed.reason_code == ReasonCode::kWrongRole) refusal_end_time_ = get_time() + kUnreadinessLifetime;
 }
 
 bool Edge::detect_isolation(TimePoint start_time) {
-  if (get_time() - std::max(start_time, last_datagram_time_) < get_unreachable_timeout()) return false;
-  isolation_end_time_ = get_time() + kIsolationLifetime;
+  // An isolated edge still tries each logon, because only an answer ends its isolation.
+  const Duration timeout = config_.failover_timeout / (is_isolated() ? 4 : 1);
+  if (get_time() - std::max(start_time, last_answer_time_) < timeout) return false;
+  isolation_end_time_ = get_time() + kUnreadinessLifetime;
   return true;
 }
 

@@ -17,6 +17,7 @@ struct EdgeConfig {
   // Of all terminals: the bytes that their connections have not accepted, as during a failover.
   std::size_t max_queued_bytes = std::size_t{256} << 20;
   std::function<void(MutableByteView)> random_source = fill_random;
+  std::function<void(const SocketAddress& client_address, const Closed&)> failed_logon_callback;
 };
 
 struct EdgeStatistics {
@@ -47,8 +48,10 @@ class Edge {
   // Sends every terminal to another edge, at a rate that those can accept.
   void start_drain() { is_draining_ = true; }
   bool is_draining() const { return is_draining_; }
-  // Whether a session has recently waited for the cluster in vain, and no datagram has arrived since.
+  // Whether a session has recently waited for the cluster in vain, and no answer has arrived since.
   bool is_isolated() const { return get_time() < isolation_end_time_; }
+  // Whether the admission nodes have recently refused its certificate.
+  bool is_refused() const { return get_time() < refusal_end_time_; }
   // Ignores an empty list. Until the first other one, as while no name resolves, a logon fails at once.
   void set_admission_nodes(std::vector<ServerAddress> nodes) {
     if (!nodes.empty()) config_.admission_nodes = std::move(nodes);
@@ -64,9 +67,14 @@ class Edge {
   Client& get_client() { return client_; }
   TokenVerifier& get_verifier() { return verifier_; }
   LogonOptions make_logon_options(std::string_view token, const EdgeLogon& logon) const;
+  // Call it when a logon or a verification has failed at every admission node.
+  void report_failed_logon(const SocketAddress& client_address, const Closed& closed);
   // The members would have fenced a silent owner by then, if this edge reached them.
   Duration get_unreachable_timeout() const { return 2 * config_.failover_timeout; }
-  // Whether no datagram at all has arrived for that long, although a session has waited since `start_time`.
+  // Whether any session has had an answer from the cluster within half of the failover_timeout.
+  bool has_recent_answer() const { return get_time() - last_answer_time_ < config_.failover_timeout / 2; }
+  // Whether no session has had an answer for the failover_timeout, although one has waited since
+  // `start_time`. The members of a silent owner's group are asked after half of it.
   bool detect_isolation(TimePoint start_time);
 
  private:
@@ -85,9 +93,10 @@ class Edge {
   std::size_t next_session_index_ = 0;
   std::size_t next_slice_index_ = 0;
   TimePoint next_slice_time_;
-  std::uint64_t datagram_count_ = 0;
-  TimePoint last_datagram_time_;
+  std::uint64_t answer_count_ = 0;
+  TimePoint last_answer_time_;
   TimePoint isolation_end_time_;
+  TimePoint refusal_end_time_;
   bool is_draining_ = false;
 };
 

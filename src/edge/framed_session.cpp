@@ -101,6 +101,7 @@ void FramedSession::start_takeover(const ResumeToken& token, const TokenVerifier
 }
 
 void FramedSession::refuse_logon(const Closed& closed) {
+  edge_.report_failed_logon(client_address_, closed);
   const Reason reason{closed.reason_code, closed.reason, closed.retry_delay};
   core::is_transient_failure(closed) ? send_go_away(reason) : send_close(reason, /*is_final=*/!is_resume_);
 }
@@ -346,10 +347,15 @@ std::optional<Reason> FramedSession::find_timeout() {
   if (phase_ == Phase::kEnding || !has_token_) return std::nullopt;
   if (outage_start_time_ != kNever)
     return make_timeout(edge_.detect_isolation(outage_start_time_), kUnreachableText);
+  const bool has_unsaved_bytes = saved_offset_ < written_offset_;
+  if (has_unsaved_bytes && edge_.is_isolated()) return make_timeout(true, kUnreachableText);
+  // Most sessions are idle, and reading their connections' state would take a cache miss for each field.
+  if (!has_unsaved_bytes && edge_.has_recent_answer() && now < idle_check_time_) return std::nullopt;
+  idle_check_time_ = now + 2 * edge_.get_unreachable_timeout();
   const Duration request_age = connector_->get_info().value_or(ConnectionInfo{}).request_age;
-  if (request_age < edge_.get_unreachable_timeout()) return std::nullopt;
-  edge_.detect_isolation(now - request_age);
-  return make_timeout(true, kUnreachableText);
+  return make_timeout(
+      edge_.detect_isolation(now - request_age) || request_age >= edge_.get_unreachable_timeout(),
+      kUnreachableText);
 }
 
 bool FramedSession::try_drain() {

@@ -83,6 +83,7 @@ class FramedSession final : public Session {
   TimePoint phase_start_time_;
   TimePoint last_input_time_;
   TimePoint outage_start_time_ = kNever;
+  TimePoint idle_check_time_;
   std::uint32_t receive_window_ = 0;
   Duration max_resume_age_{};
 

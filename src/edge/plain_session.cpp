@@ -36,6 +36,7 @@ void PlainSession::handle_event(const ConnectorEvent& event) {
                         [&](const Resumed&) { ++edge_.get_statistics().automatic_resume_count; },
                         [&](const Closed& closed) {
                           reason_code_ = closed.reason_code;
+                          if (!is_connected_) edge_.report_failed_logon(client_address_, closed);
                           is_completed_ = closed.cause == CloseCause::kCompleted;
                           if (is_completed_) end_session("completed");
                         },

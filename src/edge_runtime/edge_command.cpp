@@ -2,6 +2,7 @@
 
 #include <iostream>
 
+#include "edge_runtime/huge_page_heap.h"
 #include "edge_runtime/terminal_listener.h"
 #include "edge_runtime/tls_context.h"
 #include "hst/address_watcher.h"
@@ -41,6 +42,7 @@ struct EdgeFiles {
     tls = create_server_context(self.certificate_file, self.key_file);
     if (!self.client_authority_file.empty())
       plain_tls = create_server_context(self.certificate_file, self.key_file, self.client_authority_file);
+    if (!self.client_crl_file.empty()) require_revocation_lists(*plain_tls, self.client_crl_file);
   }
 
   ClusterConfig cluster;
@@ -68,6 +70,7 @@ class EdgeProcess {
           [this] { return find_unreadiness(); });
     apply_files();
     loop_.add_batch_callback([this] {
+      heap_.advise_new_pages();
       edge_.advance_time();
       if (listener_) listener_->flush_connections();
     });
@@ -88,6 +91,10 @@ class EdgeProcess {
  private:
   EdgeConfig make_edge_config() const {
     EdgeConfig config{.failover_timeout = files_.self.failover_timeout};
+    // An admission node's log has only the edge's address.
+    config.failed_logon_callback = [](const SocketAddress& client_address, const Closed& closed) {
+      log_warning("logon failed", {{"client", to_string(client_address)}, {"reason", closed.reason}});
+    };
     config.window_size =
         std::max<std::uint32_t>(config.window_size, files_.cluster.settings.max_message_size);
     return config;
@@ -104,6 +111,8 @@ class EdgeProcess {
     edge_.get_sealer().set_keys(files_.resume_keys);
     listener_->set_allowed_origins(files_.self.allowed_origins);
     listener_->set_max_connections(files_.self.max_connections);
+    listener_->set_proxy_addresses(files_.self.proxy_addresses);
+    if (!files_.self.client_crl_file.empty()) listener_->close_revoked_connections(*files_.plain_tls);
     update_admission_nodes();
   }
 
@@ -135,6 +144,7 @@ class EdgeProcess {
   std::optional<std::string> find_unreadiness() const {
     if (edge_.is_draining()) return "draining";
     if (listener_->is_full()) return "max_connections is reached";
+    if (edge_.is_refused()) return "the admission nodes refuse this edge's certificate";
     if (edge_.is_isolated()) return "the cluster does not answer";
     return std::nullopt;
   }
@@ -170,6 +180,7 @@ class EdgeProcess {
     return writer.format_text();
   }
 
+  HugePageHeap heap_;
   EventLoop loop_;
   SignalWatcher signal_watcher_{
       loop_, {SIGINT, SIGTERM, SIGHUP}, [this](int signal) { handle_signal(signal); }};

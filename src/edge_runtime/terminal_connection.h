@@ -28,6 +28,10 @@ class TerminalConnection final : private TlsSocket::Listener {
 
   // Sends the session's output. Returns false if the connection must be destroyed.
   bool flush();
+  // Also ends a handshake that verifies its client with an earlier context than `tls`.
+  void close_if_revoked(SSL_CTX& tls) {
+    if (socket_.may_be_revoked(tls)) handle_disconnect();
+  }
 
  private:
   void handle_handshake() override;

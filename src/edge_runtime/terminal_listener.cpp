@@ -26,6 +26,7 @@ void TerminalListener::stop_listening() {
     context_.loop.unwatch_descriptor(port.descriptor.get());
     context_.loop.cancel_timer(port.retry_timer);
   }
+  header_readers_.clear();
   ports_.clear();
 }
 
@@ -55,9 +56,36 @@ void TerminalListener::accept_connections(Port& port) {
       log_warning("connection refused at max_connections");
       continue;
     }
-    connections_.insert(std::make_unique<TerminalConnection>(context_, port.get_tls(), std::move(descriptor),
-                                                             from_sockaddr(address)));
+    const SocketAddress peer_address = from_sockaddr(address);
+    if (std::ranges::any_of(proxy_addresses_,
+                            [&](const Subnet& subnet) { return subnet.contains(peer_address); })) {
+      read_proxy_header(port, std::move(descriptor), peer_address);
+    } else {
+      add_connection(port.get_tls(), std::move(descriptor), peer_address);
+    }
   }
+}
+
+void TerminalListener::read_proxy_header(const Port& port, OwnedDescriptor descriptor,
+                                         const SocketAddress& proxy_address) {
+  const auto reader = header_readers_.emplace(header_readers_.end());
+  reader->emplace(context_.loop, std::move(descriptor), proxy_address,
+                  [this, &port, reader](OwnedDescriptor connection, const SocketAddress& client_address) {
+                    header_readers_.erase(reader);
+                    if (connection.get() >= 0)
+                      return add_connection(port.get_tls(), std::move(connection), client_address);
+                    ++context_.failed_handshake_count;
+                  });
+}
+
+void TerminalListener::add_connection(SSL_CTX& tls, OwnedDescriptor descriptor,
+                                      const SocketAddress& client_address) {
+  connections_.insert(
+      std::make_unique<TerminalConnection>(context_, tls, std::move(descriptor), client_address));
+}
+
+void TerminalListener::close_revoked_connections(SSL_CTX& tls) {
+  for (const auto& connection : connections_) connection->close_if_revoked(tls);
 }
 
 // A connection stays marked during its flush, so the list does not change.

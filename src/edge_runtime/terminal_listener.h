@@ -4,7 +4,9 @@
 
 #include <list>
 
+#include "edge_runtime/proxy_header_reader.h"
 #include "edge_runtime/terminal_connection.h"
+#include "hst/cluster_file.h"
 
 namespace hst::edge {
 
@@ -24,11 +26,14 @@ class TerminalListener {
     context_.allowed_origins = std::move(origins);
   }
   void set_max_connections(std::size_t count) { max_connection_count_ = count; }
+  void set_proxy_addresses(std::vector<Subnet> subnets) { proxy_addresses_ = std::move(subnets); }
+  // Ends the connections whose client certificate a revocation list of `tls` revokes.
+  void close_revoked_connections(SSL_CTX& tls);
   // Call it once in each iteration, after the events.
   void flush_connections();
 
-  std::size_t get_connection_count() const { return connections_.size(); }
-  bool is_full() const { return connections_.size() >= max_connection_count_; }
+  std::size_t get_connection_count() const { return connections_.size() + header_readers_.size(); }
+  bool is_full() const { return get_connection_count() >= max_connection_count_; }
   std::uint64_t get_refused_count() const { return refused_count_; }
   std::uint64_t get_failed_handshake_count() const { return context_.failed_handshake_count; }
 
@@ -41,9 +46,13 @@ class TerminalListener {
 
   void watch_port(Port& port);
   void accept_connections(Port& port);
+  void read_proxy_header(const Port& port, OwnedDescriptor descriptor, const SocketAddress& proxy_address);
+  void add_connection(SSL_CTX& tls, OwnedDescriptor descriptor, const SocketAddress& client_address);
 
   ConnectionContext context_;
   std::list<Port> ports_;
+  std::vector<Subnet> proxy_addresses_;
+  std::list<std::optional<ProxyHeaderReader>> header_readers_;
   absl::flat_hash_set<std::unique_ptr<TerminalConnection>> connections_;
   std::size_t max_connection_count_ = SIZE_MAX;
   std::uint64_t refused_count_ = 0;

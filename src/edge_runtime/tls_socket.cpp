@@ -4,6 +4,7 @@
 #include <netinet/tcp.h>
 #include <openssl/err.h>
 
+#include "edge_runtime/tls_context.h"
 #include "support/errors.h"
 
 namespace hst::edge {
@@ -128,6 +129,12 @@ void TlsSocket::shut_down(bool sends_close_notify) {
   shutdown(descriptor_.get(), SHUT_WR);
   state_ = State::kShutDown;
   update_interest();
+}
+
+bool TlsSocket::may_be_revoked(SSL_CTX& context) const {
+  if (SSL_get_verify_mode(ssl_.get()) == SSL_VERIFY_NONE) return false;
+  return state_ == State::kHandshaking ||
+         (is_open() && is_revoked(context, *get_peer_certificate(), SSL_get_peer_cert_chain(ssl_.get())));
 }
 
 void TlsSocket::disconnect() {

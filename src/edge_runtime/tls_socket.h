@@ -44,6 +44,8 @@ class TlsSocket {
   void shut_down(bool sends_close_notify);
   // Null unless the peer has a verified certificate.
   X509* get_peer_certificate() const { return SSL_get0_peer_certificate(ssl_.get()); }
+  // Whether a revocation list of `context` revokes the peer's chain, or that chain has yet to arrive.
+  bool may_be_revoked(SSL_CTX& context) const;
 
  private:
   enum class State : std::uint8_t { kHandshaking, kOpen, kShutDown, kDisconnected };

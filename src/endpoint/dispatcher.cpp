@@ -53,6 +53,7 @@ void Dispatcher::handle_datagram(const SocketAddress& source, ByteView datagram)
   if (is_protected_packet(datagram)) {
     handle_protected_datagram(source, datagram);
   } else {
+    ++context_.statistics.answers_received;
     handle_cleartext_datagram(source, datagram);
   }
   dispatch_pending();

@@ -41,7 +41,8 @@ void Admission::read_logon(SessionHost& host) try {
   if (request->edge) {
     if (!is_edge(authentication.client_identity, context_.settings))
       return reject_logon(host,
-                          "only a certificate that [node] edges names may send an edge's logon request");
+                          {ReasonCode::kWrongRole,
+                           "only a certificate that [node] edges names may send an edge's logon request"});
     authentication.client_address = request->edge->client_address;
     authentication.client_identity = {};
   }

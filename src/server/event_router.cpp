@@ -85,7 +85,11 @@ std::optional<Reason> EventRouter::check_offer(const HandoffOffered& offer) cons
 
 void EventRouter::handle_accept(ConnectionHandle handle, const PeerIdentity& peer) const {
   if (context.directory.is_certificate_revoked(peer)) {
-    context.endpoint.abort(handle, ControlService::get_revocation_reason());
+    // An edge would take kUnauthorized for the refusal of its terminal, which another edge can serve.
+    Reason reason = ControlService::get_revocation_reason();
+    if (is_edge(peer, context.settings))
+      reason = {ReasonCode::kWrongRole, "the edge's certificate is revoked"};
+    context.endpoint.abort(handle, reason);
   } else if (may_read_feed(peer, context.settings)) {
     control.add_connection(handle, peer);
   } else if (context.self.role == NodeRole::kGateway) {

@@ -28,7 +28,7 @@ TEST_F(EdgeLogonTest, OnlyAnEdgesCertificateMayAssertAnAddressOrAnAccount) {
          {EdgeLogon::Kind::kToken, EdgeLogon::Kind::kVerification, EdgeLogon::Kind::kAccount}) {
       TestTerminal& terminal = start_logon({.token = "alice", .edge = EdgeLogon{kind, client_address_}});
       run_until([&] { return terminal.closed.has_value(); });
-      EXPECT_EQ(terminal.closed->reason_code, ReasonCode::kUnauthorized);
+      EXPECT_EQ(terminal.closed->reason_code, ReasonCode::kWrongRole);
     }
   }
   EXPECT_TRUE(requests_.empty());

@@ -32,6 +32,32 @@ TEST_F(IdleConnectionTest, NearbyClientGetsNoFecHistoryAfterLoss) {
   EXPECT_LT(mallinfo2().uordblks, initial_size + 1000 * kConnectionCount);
 }
 
+TEST_F(IdleConnectionTest, ServerProbesForAnUnsavedReplyOnlyAfterTwoSeconds) {
+  open_connections(1);
+  exchange_orders(/*loses_first_packet=*/false);
+  is_client_consuming = false;
+  const std::uint64_t initial_count = server.get_statistics().datagrams_sent;
+  exchange_orders(/*loses_first_packet=*/false);
+  ASSERT_EQ(client.consume(client_handles[0], 5), Status::kOk);
+  run_for(1s, /*drops_orders=*/true);
+  EXPECT_EQ(server.get_statistics().datagrams_sent, initial_count + 1);
+  EXPECT_EQ(server.get_info(server_handles[0]).value().saved_offset, StreamOffset{5});
+  run_for(1s);
+  EXPECT_EQ(server.get_info(server_handles[0]).value().saved_offset, StreamOffset{10});
+}
+
+TEST_F(IdleConnectionTest, DataFromAServerThatReceivesNothingIsNoAnswer) {
+  open_connections(1);
+  exchange_orders(/*loses_first_packet=*/false);
+  const EndpointStatistics initial = client.get_statistics();
+  ASSERT_EQ(server.write(server_handles[0], to_bytes("report")).size, 6);
+  run_for(1s, /*drops_orders=*/true);
+  EXPECT_GT(client.get_statistics().datagrams_received, initial.datagrams_received + 1);
+  EXPECT_EQ(client.get_statistics().answers_received, initial.answers_received);
+  exchange_orders(/*loses_first_packet=*/false);
+  EXPECT_GT(client.get_statistics().answers_received, initial.answers_received);
+}
+
 TEST_F(IdleConnectionTest, QuotaAboveItsOwnBuffersAppliesOnceAPartnerJoins) {
   constexpr std::size_t kQuota = kSendBufferSize * 3 / 2;
   open_connections(2);
