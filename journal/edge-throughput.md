@@ -79,4 +79,4 @@ The rate of resumes has hardly changed. A silent loss, which first takes the tim
 A cut of one direction is noticed only once some session has received nothing for the timeout.
 
 Seed 144 of the simulator's `edges` suite once failed in `verify_move_result`: a connection had ended 0.15 ms before the command's result, which rightly omitted it, but its `Session` had no deactivation yet.
-The checker should take that end from the connection's trace.
+The checker now takes that end from the connection's trace.

@@ -29,8 +29,8 @@ void verify_move_result(const std::deque<SessionHistory>& sessions, const Comman
     // A session that has left may await its confirmation, so it can count for a later command.
     const bool has_left = session.end_cause == CloseCause::kHandedOff;
     departure_count += has_left && session.end_time + EndpointConfig{}.liveness_timeout >= command.send_time;
-    const bool has_closed =
-        session.end_cause == CloseCause::kCompleted || session.end_cause == CloseCause::kClosedByPeer;
+    const bool has_closed = session.is_closed_by_peer || session.end_cause == CloseCause::kCompleted ||
+                            session.end_cause == CloseCause::kClosedByPeer;
     SIM_REQUIRE(!is_selected(command, session) || has_left || has_closed ||
                     is_listed(progress.unmoved, session) || is_listed(progress.lost, session),
                 "command: the result of host {} omits terminal {}, which has not moved: {}", command.node,

@@ -44,6 +44,7 @@ struct SessionHistory {
   TimePoint end_time = kNever;
   std::optional<CloseCause> end_cause;  // Empty after a crash.
   ConnectionId connection;              // A terminal that repeats its logon has several.
+  bool is_closed_by_peer = false;       // Its deactivation can follow later.
 
   bool is_active_at(TimePoint time) const { return activation_time <= time && time < end_time; }
 };

@@ -100,6 +100,11 @@ class VenueRun {
     };
     // Fills and faults at uniformly random times would rarely meet a frozen session.
     observers.on_transition = [this](HostIndex host, const TraceRecord& record) {
+      if (record.machine == "connection" && record.trigger == to_string(CloseCause::kClosedByPeer)) {
+        for (SessionHistory& session : history_.sessions)
+          session.is_closed_by_peer |=
+              session.host == host && session.connection == record.connection && !session.end_cause;
+      }
       if (is_healed_ || record.machine != "source") return;
       if (random_.draw_bool(0.2)) venue_.write_fills(simulation_.get_host(host));
       if (random_.draw_bool(0.01)) schedule_events(1, 200us, &VenueRun::inject_fault);
