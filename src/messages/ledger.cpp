@@ -43,13 +43,12 @@ class Ledger::RecordWriter {
     write_integer(output_, counters->handled_count);
   }
 
-  void write_outbox(const Outbox& outbox, const Counters* counters, std::uint64_t removed_count,
-                    std::uint64_t first_index) {
-    write_entry(outbox.receiver, counters, /*has_outbox=*/true);
+  void write_outbox(const Outbox& outbox, std::uint64_t removed_count, std::uint64_t first_index) {
+    write_entry(outbox.receiver, outbox.counters, /*has_outbox=*/true);
     write_integer(output_, removed_count);
     write_integer(output_, outbox.get_end_index() - first_index);
     for (std::uint64_t index = first_index; index < outbox.get_end_index(); ++index) {
-      const Outbox::Message& message = outbox.messages[index - outbox.begin_index];
+      const Outbox::Message& message = outbox.get_message(index);
       write_reason(output_, message.return_reason);
       write_bytes(output_, message.data);
     }
@@ -70,7 +69,7 @@ std::size_t Ledger::get_capacity(std::string_view receiver) const {
 }
 
 std::uint64_t Ledger::get_handled_count(std::string_view sender) const {
-  const Counters* counters = find_counters(sender);
+  const Counters* counters = counters_.find_counters(sender);
   return counters ? counters->handled_count : 0;
 }
 
@@ -81,25 +80,13 @@ std::vector<std::shared_ptr<Outbox>> Ledger::list_outboxes() const {
   return outboxes;
 }
 
-const Ledger::Counters* Ledger::find_counters(std::string_view name) const {
-  const auto entry = counters_.find(to_map_key(name));
-  return entry == counters_.end() ? nullptr : &entry->second;
-}
-
-Ledger::Counters& Ledger::get_counters(std::string_view name) {
-  return counters_.try_emplace(to_map_key(name)).first->second;
-}
-
 Outbox& Ledger::get_outbox(std::string_view receiver) {
   const auto next = outboxes_.lower_bound(to_map_key(receiver));
   if (next != outboxes_.end() && next->second->receiver == receiver) return *next->second;
   const auto outbox = std::make_shared<Outbox>();
   outbox->ledger = this;
   outbox->receiver = receiver;
-  if (const Counters* counters = find_counters(receiver)) {
-    outbox->is_open = true;
-    outbox->acknowledged_count = counters->acknowledged_count;
-  }
+  outbox->counters = counters_.find_counters(receiver);
   outboxes_.emplace_hint(next, outbox->receiver, outbox);
   return *outbox;
 }
@@ -118,15 +105,15 @@ Outbox& Ledger::add_message(std::string_view receiver, ByteView data,
 }
 
 void Ledger::open_outbox(Outbox& outbox) {
-  outbox.is_open = needs_record_ = true;
-  outbox.acknowledged_count = get_counters(outbox.receiver).acknowledged_count;
+  outbox.counters = &counters_.get_counters(outbox.receiver);
+  needs_record_ = true;
   mark_changed(outbox);
 }
 
 void Ledger::remove_messages(Outbox& outbox, std::uint64_t end_index) {
   const std::uint64_t count = end_index - outbox.begin_index;
-  if (outbox.is_open) {
-    get_counters(outbox.receiver).acknowledged_count = outbox.acknowledged_count += count;
+  if (outbox.is_open()) {
+    outbox.counters->acknowledged_count += count;
   } else {
     needs_record_ = true;
   }
@@ -135,9 +122,14 @@ void Ledger::remove_messages(Outbox& outbox, std::uint64_t end_index) {
 }
 
 void Ledger::pop_messages(Outbox& outbox, std::uint64_t count) {
-  for (outbox.begin_index += count; count > 0; --count) {
-    outbox.size -= outbox.messages.front().data.size() + kAccountMessageOverhead;
-    outbox.messages.pop_front();
+  for (; count > 0; --count) {
+    Bytes& data = outbox.messages[outbox.begin_index++ - outbox.first_stored_index].data;
+    outbox.size -= std::exchange(data, {}).size() + kAccountMessageOverhead;
+  }
+  if (const std::size_t empty_count = outbox.begin_index - outbox.first_stored_index;
+      2 * empty_count >= outbox.messages.size()) {
+    outbox.messages.erase(outbox.messages.begin(), outbox.messages.begin() + empty_count);
+    outbox.first_stored_index = outbox.begin_index;
   }
   if (!outbox.messages.empty()) return;
   outbox.ledger = nullptr;
@@ -152,8 +144,9 @@ void Ledger::discard_unrecorded_messages() {
 }
 
 void Ledger::increment_handled_count(std::string_view sender) {
-  ++get_counters(sender).handled_count;
-  changed_sender_ = sender;
+  Counters& counters = counters_.get_counters(sender);
+  ++counters.handled_count;
+  changed_sender_ = &counters;
   needs_record_ = true;
 }
 
@@ -165,28 +158,26 @@ void Ledger::set_health(const Health& health) {
 std::vector<std::shared_ptr<Outbox>> Ledger::write_record(Bytes& output, RecordKind kind) {
   RecordWriter writer(output, health_, /*replaces_outboxes=*/kind != RecordKind::kChanges);
   if (kind != RecordKind::kChanges) {
-    last_written_name_.clear();
-    for (const auto& [receiver, outbox] : outboxes_)
-      writer.write_outbox(*outbox, find_counters(outbox->receiver), 0, outbox->begin_index);
+    next_counters_index_ = 0;
+    for (const auto& [receiver, outbox] : outboxes_) writer.write_outbox(*outbox, 0, outbox->begin_index);
   }
   if (kind == RecordKind::kAll) {
-    for (const auto& [name, counters] : counters_) writer.write_entry(name, &counters);
+    for (const Counters& counters : counters_.get_entries()) writer.write_entry(counters.name, &counters);
   }
   for (const std::shared_ptr<Outbox>& outbox : changed_outboxes_) {
-    const Counters* counters = find_counters(outbox->receiver);
     if (kind == RecordKind::kChanges) {
-      writer.write_outbox(*outbox, counters, outbox->begin_index - outbox->recorded_begin_index,
+      writer.write_outbox(*outbox, outbox->begin_index - outbox->recorded_begin_index,
                           outbox->recorded_end_index);
     } else if (kind == RecordKind::kOutboxes) {
-      writer.write_entry(outbox->receiver, counters);
+      writer.write_entry(outbox->receiver, outbox->counters);
     }
-    if (outbox->receiver == changed_sender_) changed_sender_.clear();
+    if (outbox->counters == changed_sender_) changed_sender_ = nullptr;
     outbox->recorded_begin_index = outbox->begin_index;
     outbox->recorded_end_index = outbox->get_end_index();
     outbox->is_changed = false;
   }
-  if (!changed_sender_.empty()) writer.write_entry(changed_sender_, find_counters(changed_sender_));
-  changed_sender_.clear();
+  if (const Counters* sender = std::exchange(changed_sender_, nullptr))
+    writer.write_entry(sender->name, sender);
   needs_record_ = false;
   return std::exchange(changed_outboxes_, {});
 }
@@ -194,13 +185,10 @@ std::vector<std::shared_ptr<Outbox>> Ledger::write_record(Bytes& output, RecordK
 bool Ledger::write_counters(Bytes& output, std::size_t size) {
   const std::size_t end_size = output.size() + size;
   RecordWriter writer(output, health_, /*replaces_outboxes=*/false);
-  for (auto entry = counters_.upper_bound(last_written_name_); entry != counters_.end(); ++entry) {
-    writer.write_entry(entry->first, &entry->second);
-    if (output.size() < end_size) continue;
-    last_written_name_ = entry->first;
-    return false;
-  }
-  return true;
+  const std::deque<Counters>& entries = counters_.get_entries();
+  for (; next_counters_index_ < entries.size() && output.size() < end_size; ++next_counters_index_)
+    writer.write_entry(entries[next_counters_index_].name, &entries[next_counters_index_]);
+  return next_counters_index_ == entries.size();
 }
 
 void Ledger::apply_record(ByteView record) {
@@ -213,15 +201,15 @@ void Ledger::apply_record(ByteView record) {
     name += to_text(reader.read_bytes());
     const std::uint64_t flags = reader.read_integer(kHasCounters | kHasOutbox);
     if ((flags & kHasCounters) != 0) {
-      const Counters& counters = get_counters(name) = {reader.read_integer(), reader.read_integer()};
-      if (const auto entry = outboxes_.find(name); entry != outboxes_.end()) {
-        entry->second->is_open = true;
-        entry->second->acknowledged_count = counters.acknowledged_count;
-      }
+      Counters& counters = counters_.get_counters(name);
+      counters.acknowledged_count = reader.read_integer();
+      counters.handled_count = reader.read_integer();
+      if (const auto entry = outboxes_.find(name); entry != outboxes_.end())
+        entry->second->counters = &counters;
     }
     if ((flags & kHasOutbox) == 0) continue;
     Outbox& outbox = get_outbox(name);
-    const std::uint64_t removed_count = reader.read_integer(outbox.messages.size());
+    const std::uint64_t removed_count = reader.read_integer(outbox.get_end_index() - outbox.begin_index);
     for (std::uint64_t count = reader.read_integer(); count > 0; --count) {
       const std::optional<ReturnReason> return_reason = reader.read_reason();
       push_message(outbox, reader.read_bytes(), return_reason);

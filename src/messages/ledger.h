@@ -2,14 +2,14 @@
 #pragma once
 
 #include <absl/container/btree_map.h>
+#include <absl/container/inlined_vector.h>
 
-#include <deque>
 #include <memory>
-#include <span>
 #include <string>
 #include <vector>
 
 #include "messages/codec.h"
+#include "messages/counter_table.h"
 
 namespace hst::messages {
 
@@ -24,16 +24,20 @@ struct Outbox : std::enable_shared_from_this<Outbox> {
     std::optional<ReturnReason> return_reason;
   };
 
-  std::uint64_t get_end_index() const { return begin_index + messages.size(); }
+  std::uint64_t get_end_index() const { return first_stored_index + messages.size(); }
+  bool is_open() const { return counters != nullptr; }
+  const Message& get_message(std::uint64_t index) const { return messages[index - first_stored_index]; }
 
   Ledger* ledger = nullptr;  // Null once the outbox is empty, or its account has left.
   std::string receiver;
-  std::deque<Message> messages;
+  // Those before `begin_index` are empty, and are erased together.
+  absl::InlinedVector<Message, 1> messages;
+  std::uint64_t first_stored_index = 0;
   std::size_t size = 0;  // As kMaxOutboxSize counts it.
   std::uint64_t begin_index = 0;
-  std::uint64_t acknowledged_count = 0;  // The first message has the next sequence number.
-  // The receiver exists. Until that is committed no owner transmits a message, so it can still be returned.
-  bool is_open = false;
+  // Set if the outbox is *open*: the receiver exists. Until that is committed no owner transmits a message,
+  // so it can still be returned. The message at `begin_index` follows its `acknowledged_count`.
+  Counters* counters = nullptr;
 
   // The row's outbox is [recorded_begin_index, recorded_end_index).
   std::uint64_t recorded_begin_index = 0;
@@ -41,7 +45,7 @@ struct Outbox : std::enable_shared_from_this<Outbox> {
   bool is_changed = false;
 
   // The Transmitter's fields.
-  std::uint64_t committed_end_index = 0;  // Zero until `is_open` has committed.
+  std::uint64_t committed_end_index = 0;  // Zero until the opening has committed.
   std::uint64_t sent_end_index = 0;
   std::uint64_t queried_end_index = 0;  // These messages precede the route's search.
   std::uint64_t denied_end_index = 0;   // These precede a search that has not found the receiver.
@@ -72,7 +76,7 @@ class Ledger {
 
   const std::string& get_account() const { return account_; }
   Epoch get_epoch() const { return epoch_; }
-  std::size_t get_peer_count() const { return counters_.size(); }
+  std::size_t get_peer_count() const { return counters_.get_entries().size(); }
   std::size_t get_capacity(std::string_view receiver) const;
   std::uint64_t get_handled_count(std::string_view sender) const;
   const Health& get_health() const { return health_; }
@@ -99,26 +103,19 @@ class Ledger {
   void apply_record(ByteView record);
 
  private:
-  struct Counters {
-    std::uint64_t acknowledged_count = 0;
-    std::uint64_t handled_count = 0;
-  };
   class RecordWriter;
 
   Outbox& get_outbox(std::string_view receiver);
-  Counters& get_counters(std::string_view name);
-  const Counters* find_counters(std::string_view name) const;
   void mark_changed(Outbox& outbox);
   void pop_messages(Outbox& outbox, std::uint64_t count);
 
   const std::string account_;
   const Epoch epoch_;
-  // By the other account's name. An entry is permanent, and shows that the other account exists.
-  absl::btree_map<std::string, Counters> counters_;
+  CounterTable counters_;  // An entry shows that the other account exists.
   absl::btree_map<absl::string_view, std::shared_ptr<Outbox>> outboxes_;  // A key refers to its value.
   std::vector<std::shared_ptr<Outbox>> changed_outboxes_;
-  std::string changed_sender_;
-  std::string last_written_name_;  // Of write_counters().
+  const Counters* changed_sender_ = nullptr;
+  std::size_t next_counters_index_ = 0;  // Of write_counters().
   Health health_;
   bool needs_record_ = false;
 };

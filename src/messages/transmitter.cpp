@@ -56,7 +56,7 @@ void Transmitter::set_route(std::string_view account, const std::string& node_na
   route.is_existing = true;
   route.creates_account = false;
   for (Outbox* outbox : route.outboxes) {
-    if (!outbox->is_open) {
+    if (!outbox->is_open()) {
       outbox->ledger->open_outbox(*outbox);
       environment_.request_record(outbox->ledger->get_account());
     }
@@ -108,7 +108,7 @@ void Transmitter::watch_commit(const Ledger& ledger, std::vector<std::shared_ptr
     if (!position || outbox->ledger == nullptr) continue;
     if (outbox->route == nullptr) attach_outbox(*outbox);
     const std::uint64_t end_index = outbox->recorded_end_index;
-    if (outbox->is_open && end_index > outbox->committed_end_index)
+    if (outbox->is_open() && end_index > outbox->committed_end_index)
       commits_.push_back({ledger.get_epoch(), *position, std::move(outbox), end_index});
   }
 }
@@ -119,11 +119,11 @@ void Transmitter::attach_outbox(Outbox& outbox) {
   outbox.route_index = route.outboxes.size();
   route.outboxes.push_back(&outbox);
   ++outbox_count_;
-  if (!outbox.is_open && route.is_existing) {
+  if (!outbox.is_open() && route.is_existing) {
     outbox.ledger->open_outbox(outbox);
     environment_.request_record(outbox.ledger->get_account());
   }
-  if (outbox.is_open && !route.is_existing) {
+  if (outbox.is_open() && !route.is_existing) {
     if (const std::string placement = environment_.find_placement(outbox.receiver); !placement.empty())
       set_route(outbox.receiver, placement);
   }
@@ -203,9 +203,9 @@ void Transmitter::send_batch(Destination& destination, bool is_probe) {
       continue;
     item.index = outbox.sent_end_index++;
     const std::uint64_t offset = item.index - outbox.begin_index;
-    const Outbox::Message& message = outbox.messages[offset];
+    const Outbox::Message& message = outbox.get_message(item.index);
     write_envelope(batch_, {outbox.receiver,
-                            {outbox.ledger->get_account(), outbox.acknowledged_count + offset + 1,
+                            {outbox.ledger->get_account(), outbox.counters->acknowledged_count + offset + 1,
                              message.return_reason},
                             message.data});
     outbox.is_queued = outbox.sent_end_index < outbox.committed_end_index;

@@ -38,7 +38,7 @@ Status MessageHost::send_message(std::string_view receiver, ByteView message) {
   if (!is_valid_account(receiver) || message.size() > kMaxAccountMessageSize) return Status::kInvalidArgument;
   if (message.size() + kAccountMessageOverhead > get_send_capacity(receiver)) return Status::kLimitExceeded;
   messages::Outbox& outbox = ledger_.add_message(receiver, message, /*return_reason=*/{});
-  if (!outbox.is_open && context_.messages->get_transmitter().is_known_account(receiver))
+  if (!outbox.is_open() && context_.messages->get_transmitter().is_known_account(receiver))
     ledger_.open_outbox(outbox);
   ++context_.messages->get_counters().sent_count;
   account_.mark_changed();
@@ -84,7 +84,7 @@ Disposition MessageHost::receive_message(const messages::Envelope& envelope) {
 
 void MessageHost::return_first_message(messages::Outbox& outbox) {
   if (!try_record_changes()) return;
-  const Bytes message = outbox.messages.front().data;
+  const Bytes message = outbox.get_message(outbox.begin_index).data;
   context_.messages->get_transmitter().remove_messages(outbox, outbox.begin_index + 1);
   run_turn({outbox.receiver, 0, ReturnReason::kUnknownReceiver}, message);
 }

@@ -87,7 +87,7 @@ void MessageService::run_turns() {
       continue;
     }
     const std::shared_ptr<messages::Outbox> outbox = undeliverable_outboxes_.front();
-    if (outbox->ledger == nullptr || outbox->is_open || outbox->begin_index >= outbox->denied_end_index) {
+    if (outbox->ledger == nullptr || outbox->is_open() || outbox->begin_index >= outbox->denied_end_index) {
       undeliverable_outboxes_.pop_front();
     } else {
       context_.accounts.find_host(outbox->ledger->get_account())
