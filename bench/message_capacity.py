@@ -7,7 +7,9 @@ import argparse
 import collections
 import itertools
 import json
+import os
 import pathlib
+import signal
 import subprocess
 import sys
 import tempfile
@@ -29,6 +31,10 @@ LATENCY_RESOLUTION_MS = 0.1
 FILL_TIMEOUT_S = 3
 
 
+def find_book_process(parent_id: int) -> int:
+    return int(subprocess.check_output(["pgrep", "--parent", str(parent_id), "--full", "gateway-0( |$)"]))
+
+
 def run_cluster(arguments: argparse.Namespace, directory: pathlib.Path) -> None:
     hst = str(arguments.build_directory / "hst")
     node_program = str(arguments.build_directory.resolve() / "hst_message_node")
@@ -41,6 +47,10 @@ def run_cluster(arguments: argparse.Namespace, directory: pathlib.Path) -> None:
     with (directory / "nodes.log").open("w") as log:
         with run_until_exit([hst, "up", "--directory", str(directory)], errors=log.fileno()) as cluster:
             wait_for_ready(cluster)
+            if arguments.signal:
+                fault_time_s = start_time_ns / 1e9 + arguments.warmup + arguments.duration / 2
+                time.sleep(max(0.0, fault_time_s - time.monotonic()))
+                os.kill(find_book_process(cluster.pid), signal.Signals[arguments.signal])
             end_time_s = start_time_ns / 1e9 + arguments.warmup + arguments.duration + FILL_TIMEOUT_S
             time.sleep(max(0.0, end_time_s - time.monotonic()))
 
@@ -66,16 +76,17 @@ def describe_usage(results: list[Any], order_count: int) -> str:
 
 def report_results(arguments: argparse.Namespace, directory: pathlib.Path) -> bool:
     """Returns whether each order has had one fill."""
-    node_count = arguments.books + arguments.gateways
-    results = [json.loads((directory / f"gateway-{index}.json").read_text()) for index in range(node_count)]
+    paths = [directory / f"gateway-{index}.json" for index in range(arguments.books + arguments.gateways)]
+    results = [json.loads(path.read_text()) for path in paths[1 if arguments.signal else 0 :]]
     counts: collections.Counter[int] = collections.Counter()
     for result in results:
         counts.update(dict(result["latency_counts"]))
     sent, refused, errors = (
         sum(result[key] for result in results) for key in ("sent_count", "refused_count", "error_count")
     )
-    print(f"books, for each order: {describe_usage(results[: arguments.books], sent)}")
-    print(f"gateways, for each order: {describe_usage(results[arguments.books :], sent)}")
+    if not arguments.signal:
+        print(f"books, for each order: {describe_usage(results[: arguments.books], sent)}")
+        print(f"gateways, for each order: {describe_usage(results[arguments.books :], sent)}")
     print(
         f"orders_per_s={sent / arguments.duration:.0f} refused={refused} unfilled={sent - counts.total()} "
         f"errors={errors} p50_ms={find_percentile(counts, 0.5):.1f} "
@@ -95,6 +106,7 @@ def main() -> None:
     parser.add_argument("--start-delay", type=int, default=10, help="seconds in which to create the accounts")
     parser.add_argument("--warmup", type=int, default=4, help="seconds")
     parser.add_argument("--duration", type=int, default=20, help="seconds")
+    parser.add_argument("--signal", choices=["SIGTERM", "SIGKILL"], help="for the first book's node, halfway")
     arguments = parser.parse_args()
     with tempfile.TemporaryDirectory(dir=arguments.data_directory) as directory:
         run_cluster(arguments, pathlib.Path(directory))
