@@ -176,8 +176,6 @@ class PeerNetwork {
   // For how long the other server has been silent on `link`, given a request that has been unanswered for
   // `request_age`. Zero while its other packets, or its recent delays, explain the wait.
   virtual Duration get_silence(PeerLinkId /*link*/, Duration request_age) const { return request_age; }
-  // Whether the other server has announced that it has no ReplicatedStore.
-  virtual bool is_unreplicated(PeerLinkId /*link*/) const { return false; }
 
  protected:
   ~PeerNetwork() = default;

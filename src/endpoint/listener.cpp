@@ -118,8 +118,6 @@ Listener::Exchange::Exchange(const EndpointContext& context, const HandshakePack
   if (!identity.is_peer_link && context.find_local_group() != nullptr && context.can_issue_tickets() &&
       context.recorder.get_replicated_store()->can_commit())
     offer_maker.emplace(context, source);
-  if (identity.is_peer_link && context.recorder.get_replicated_store() == nullptr)
-    capabilities.bits |= static_cast<std::uint32_t>(Capability::kNoReplicatedStore);
 }
 
 Bytes Listener::Exchange::answer_parameters(ByteView client_parameters) {

@@ -38,7 +38,6 @@ class PeerLink {
   OffsetRange get_backlog() const { return connection_.get_stream().get_send_buffer().get_unsaved_range(); }
   // Asks for a Writable event when the backlog shrinks.
   void watch_backlog() { use_connection().request_writable(); }
-  Capabilities get_peer_capabilities() const { return connection_.get_peer_capabilities(); }
   bool is_established() const { return connection_.is_established(); }
   Duration get_rtt() const { return connection_.get_stream().get_rtt(); }
   Duration get_peer_queue_delay() const { return connection_.get_stream().get_peer_queue_delay(); }

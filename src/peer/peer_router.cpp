@@ -265,11 +265,6 @@ Duration PeerRouter::get_silence(PeerLinkId link, Duration request_age) const {
   return peer_link == nullptr ? request_age : peer_link->get_silence(request_age);
 }
 
-bool PeerRouter::is_unreplicated(PeerLinkId link) const {
-  const PeerLink* peer_link = find_link(link);
-  return peer_link != nullptr && peer_link->get_peer_capabilities().contains(Capability::kNoReplicatedStore);
-}
-
 // --- Routing ---
 
 ServerConnection& PeerRouter::schedule_party(ConnectionHandle handle) {

@@ -45,7 +45,6 @@ class PeerRouter final : public PeerNetwork {
   void send_background_message(PeerLinkId link, Bytes message) override;
   std::size_t get_background_backlog_size(PeerLinkId link) const override;
   Duration get_silence(PeerLinkId link, Duration request_age) const override;
-  bool is_unreplicated(PeerLinkId link) const override;
 
  private:
   struct Peer;

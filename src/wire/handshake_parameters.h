@@ -14,7 +14,6 @@ enum class Capability : std::uint32_t {
   kFec = 1 << 4,                // FecFrame.
   kLossRate = 1 << 6,           // LossRateFrame.
   kStoreVersion3 = 1 << 7,      // The current peer and ReplicatedStore messages. A peer link requires it.
-  kNoReplicatedStore = 1 << 8,  // Only on a peer link: the server ignores StoreMessages.
   kCongestionReports = 1 << 9,  // TrainLossFrame and CongestedFrame.
   kResumeKeys = 1 << 10,        // ResumeKeysFrame.
   kTakeover = 1 << 15,          // Only a client's: ConnectOptions::allows_takeover.
