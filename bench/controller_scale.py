@@ -54,7 +54,8 @@ class Venue:
         for index, name in enumerate(self.node_names):
             address = f'"127.0.0.1:{FIRST_NODE_PORT + index}"'
             text += f'[[nodes]]\nname = "{name}"\nrole = "{name.split("-")[0]}"\naddress = {address}\n'
-            text += f'metrics_address = {address}\nfailure_domain = "{index % (node_count // NODES_PER_DOMAIN)}"\n'
+            domain_index = index % (node_count // NODES_PER_DOMAIN)
+            text += f'metrics_address = {address}\nfailure_domain = "{domain_index}"\n'
         self.file.write_text(text)
         subprocess.run([program, "init", "--directory", directory], check=True, stdout=subprocess.DEVNULL)
 

@@ -29,7 +29,7 @@ The record is `{generation, term, sequence, members, proposed_members, former_me
 | L10 | Only a *verified* term says that a list of logs is complete, that entries are lost, or that a node is drained. The drained node must itself have confirmed its mark in that term | `TwoDomainsVerify`, `LossInUnverifiedTerm` |
 
 A node is *suspect* if it has not subscribed in this term, or if its process has never had an update from a verified term. **A term is verified once every node has
-subscribed, or all suspect nodes are in one failure domain** (`NewProcessVerifies`, `UnverifiedReadVerifies`). It is the quorum rule of the log groups again: whatever
+subscribed, or all suspect nodes are in one failure domain** (`NewProcessVerifies`, `UnverifiedReadVerifies`). An absent node without a duty is excused only if a verified term has had its drain mark (`ExcuseUnverifiedMark`). It is the quorum rule of the log groups again: whatever
 mattered was synced in two domains, and a process that has kept running has no old disk. A restart of the controller with one dead machine thus verifies at once. A power
 loss with one dead machine waits for it or for `--lost`, as its logs do. Everything else (starts, changes of members, repair) needs only an active term.
 
@@ -43,7 +43,7 @@ The record is `{end_index, holders, former_holders}`. A copy target is simply a 
 
 | | Rule | Mutant |
 |---|---|---|
-| S1 | A member keeps a closed generation's entries until it has synced their chunks, or the span's record has removed it. That includes entries which it does not know to be committed. A missing record deletes nothing | `ReleaseJournalWithLogRecord` |
+| S1 | A member keeps a closed generation's committed entries until it has synced their chunks. One that has missed the CLOSE learns which those are from the commit history in the `logs/` record. A missing record deletes nothing | `ReleaseJournalWithLogRecord` |
 | S2 | The controller removes a holder only if `replica_count` **other** holders have confirmed. That one rule serves repair, drains and surplus copies | `RemoveBeforeConfirmation` |
 | S3 | A node reports its view's version, and the spans that name it there and that it lacks. A report confirms a span only if it belongs to the present subscription, and its version includes the write that added the holder | `CountOutdatedReport`, `CountEarlierProcess` |
 | S4 | The merge of L9 takes the **union** of the holders. S2 then trims it | `StoreReplacesView` |
@@ -57,7 +57,7 @@ The quorum rule needs no verdict, so P6 does not depend on these. They decide wh
 | | Rule | Mutant |
 |---|---|---|
 | R1 | A node syncs its incarnation before it registers, and presents all recent ones | `RegisterBeforeSync`, `OnlyLastIncarnation` |
-| R2 | The verdict is no flag of one process. The record keeps `disk_epoch`, the last incarnation whose disk was old. A copy stores the epoch in which a leader created or renewed it, and is intact only while that is the record's | `VerdictEndsWithProcess`, `VoteBeforeRegistration` |
+| R2 | The verdict is no flag of one process. The record keeps `disk_epoch`, the last incarnation whose disk was old. A copy stores the epoch in which a leader created or renewed it, and is intact only while that is the record's. An empty disk, and the return of the disk that it has replaced, get no verdict | `VerdictEndsWithProcess`, `VoteBeforeRegistration`, `VerdictOnReturningDisk` |
 | R3 | The controller ignores a registration on a link that is older than the node's newest one | `AcceptEarlierLink` |
 
 A machine that returns with both its store and a node's disk gets no verdict (`LimitStoreOnSameDisk`), so DISK_REPORT must stay. The built `has_old_disk` is the flag that R2 rejects; no decision uses it yet.

@@ -18,7 +18,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 | "Drained" | The node evaluates its own view, once that has its mark in a verified term. A removal repeats the check on the store | A verdict of the controller: a drained node could not stop with status 0 after the controller |
 | A drained node where no other can replace it | It loses its vote, so a cluster of three has groups of two | Staying a voter, as before. That caused five known issues and four special cases in the selection. **The price: while it runs drained, a second failure stops commits** |
 | Sealed logs without rows | They need no voter (`is_empty`), and the controller finishes them when their last voter is removed | Moving them: a node that restarts in a loop leaves hundreds |
-| Drained nodes in L10 | Excused | The model's "every node": after a wide drain, no later term would be verified. It fails only if an undrain is rolled back and every subscribed node has missed it too. Not model-checked |
+| Drained nodes in L10 | Excused | The model's "every node": after a wide drain, no later term would be verified. The model has since found a fault in it: [verified-marks.md](verified-marks.md) |
 | The disk epoch of a copy (R2) | One stored pair of epoch and first process, compared with the originals | A field in each vote, which changes a stored format |
 | Controllers in test rigs | The real classes on real endpoints with simulated credentials, on a network of their own | A fake store. The real one takes about 30% of the profile of a start of 1,000 simulated nodes |
 
@@ -65,7 +65,6 @@ The target of 5 s was not met, and no run was on a quiet host or beside the earl
 
 ## Left to do
 
-- Records are not signed, so a stolen node key can still forge any record through a claimed rollback. Any node may also submit any `logs/` record.
 - departure.cpp remains for stops and `--keep-logs`, which must work without a controller.
 - A consumer's first read has every finished log, and the store keeps them all. Skipping those below their floor needs a rule for cursors.
 - A stale former member that reaches no controller keeps its copy, and lists it as orphaned.

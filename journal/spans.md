@@ -17,7 +17,7 @@ Only the chosen options were built. The others were rejected by reasoning.
 | Age | From the recording, by the median of the domains' clocks | The owner's times and a holder's file times. Each copy restarted the age, and an owner whose clock was behind needed a second rule |
 | Status | Pushed to the holders | A query to the controller. `hst ctl status`, the metrics and the load tests needed no change |
 
-S1 is not enforced as written: a member that leaves a group ends its open chunk, and drops the entries that it does not know to be committed. That relies on transfers that start at the open chunk, and no model covers it.
+I first noted here that S1 is not enforced. It is, by other means than the span's record: see [verified-marks.md](verified-marks.md).
 
 ## Measurements
 

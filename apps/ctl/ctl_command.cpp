@@ -31,8 +31,11 @@ std::vector<Command> make_membership_commands(const std::shared_ptr<CtlOptions>&
        .summary = "Let a controller that waits for absent nodes do without them",
        .details =
            "A controller that starts compares its store with the nodes' copies. Changes that only the\n"
-           "lost nodes have are missing until one of them returns.",
-       .options = {{"--lost", &options->node_ranges, "Nodes that will not answer", Presence::kRequired}},
+           "lost nodes have are missing until one of them returns.\n"
+           "With --trust-views, a stolen key of a waiting node can write any record.",
+       .options = {{"--lost", &options->node_ranges, "Nodes that will not answer"},
+                   {"--trust-views", &options->trusts_views,
+                    "Accept the waiting nodes' copies, whose record-secret is lost"}},
        .run = bind_method(options, &CtlSession::rebuild_store)},
   };
 }

@@ -219,6 +219,8 @@ int CtlSession::publish_members() {
 }
 
 int CtlSession::rebuild_store() {
+  if (options_.node_ranges.empty() && !options_.trusts_views)
+    throw_invalid_input("give --lost or --trust-views");
   std::vector<Secret> secrets;
   for (const ClusterNode& node : cluster_.controllers) {
     try {
@@ -228,7 +230,8 @@ int CtlSession::rebuild_store() {
     }
   }
   const DirectoryResult result = run_command([&](const DirectoryCallback& callback) {
-    controller_.rebuild_store(expand_node_ranges(options_.node_ranges), secrets, callback);
+    controller_.rebuild_store(expand_node_ranges(options_.node_ranges), secrets, options_.trusts_views,
+                              callback);
   });
   print_count(format_, "revocation_count", result.revocation_count);
   return finish_command();

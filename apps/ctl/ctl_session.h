@@ -22,6 +22,7 @@ struct CtlOptions {
   bool is_by_load = false;
   double load_tolerance = 0.1;
   bool should_clear_all = false;
+  bool trusts_views = false;
   std::string account_prefix;
   std::string lost_domain;
   RolloutOptions rollout;  // Without its nodes and policy, which are above.

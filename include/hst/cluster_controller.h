@@ -112,8 +112,9 @@ class ClusterController {
   // Removes `lost_nodes` without a drain, and keeps the other members of the controller's last update.
   void remove_lost_nodes(const NodeNames& lost_nodes, const DirectoryCallback& callback);
   // Makes a controller that waits for nodes do without `lost_nodes`. One of `status_secrets` must be its own.
+  // With `trusts_views`, it accepts the waiting nodes' views although its record secret rejects them.
   void rebuild_store(const NodeNames& lost_nodes, const std::vector<Secret>& status_secrets,
-                     const DirectoryCallback& callback);
+                     bool trusts_views, const DirectoryCallback& callback);
   // Drops the connection to a node that is known to have exited. Its requests in progress fail.
   void disconnect_node(const std::string& name);
   // Runs the loop until every request has ended, and then disconnects. Call it outside the loop's callbacks.

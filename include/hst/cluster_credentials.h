@@ -42,6 +42,8 @@ std::filesystem::path get_edge_server_identity_path(const ClusterConfig& cluster
 // The first key seals resume tokens. Any of them opens one.
 std::vector<Secret> load_resume_keys(const ClusterConfig& cluster);
 Secret load_status_secret(const ClusterConfig& cluster, std::string_view name);
+// Authenticates the records in the nodes' views. All controllers of a cluster have the same.
+Secret load_record_secret(const ClusterConfig& cluster, std::string_view controller_name);
 // The first key signs logon tokens. A token is valid under any of them.
 std::vector<Secret> load_token_keys(const ClusterConfig& cluster);
 // The identity provider's public keys, as PEM.

@@ -52,6 +52,9 @@ mtype:variant = { Unmodified,
   MutantTwoDomainsVerify,  /* HAS_START=1 GENERATION_COUNT=1 REQUEST_COUNT=1 */
   MutantNewProcessVerifies,  /* HAS_START=1 GENERATION_COUNT=1 REQUEST_COUNT=1 */
   MutantUnverifiedReadVerifies,  /* HAS_START=1 GENERATION_COUNT=1 REQUEST_COUNT=1 */
+  MutantExcuseUnverifiedMark,  /* HAS_DRAIN=1 REQUEST_COUNT=1 HAS_LOCAL_CLOSE=0 HAS_START=1 */
+  WitnessDrainedNodeIsExcused,  /* HAS_DRAIN=1 REQUEST_COUNT=1 HAS_LOCAL_CLOSE=0 */
+  WitnessLimitFirstMemberIsDraining,  /* HAS_DRAIN=1 REQUEST_COUNT=1 HAS_LOCAL_CLOSE=0 HAS_START=1 */
   WitnessNodeJoinsAgain,  /* GENERATION_COUNT=3 REQUEST_COUNT=4 FAULT_COUNT=0 HAS_LOCAL_CLOSE=0 */
   WitnessVerifiedWithAbsentNode,
   WitnessOldDiskAfterFinish  /* REQUEST_COUNT=2 */
@@ -91,6 +94,9 @@ short recorded_versions = 1;  /* A bit mask of the versions that `record` has ha
 #define WAS_RECORDED(version) (!HAS_DRAIN || HAS(recorded_versions, version))
 byte subscribed_nodes;        /* They have presented their records in this term. */
 bool is_verified = true;
+/* The `record` at which a verified term has had the drain mark. A rebuild restores the mark, but not this fact. */
+#define UNVERIFIED 255
+byte mark_version = UNVERIFIED;
 
 /* The nodes. */
 byte copies[NODE_COUNT];  /* The generation. A member that has synced a committed CLOSE has the next one. */
@@ -212,8 +218,12 @@ end:
 /* --- The controller --- */
 
 #define IS_RUNNING (!is_controller_stopped)
+#define EXCUSED_NODES \
+  ((mark_version != UNVERIFIED || IS(MutantExcuseUnverifiedMark)) * (draining_nodes & ~subscribed_nodes & ~LISTED_NODES(record)))
 #define SUSPECT_NODES \
-  (ALL_NODES - (subscribed_nodes & (IS(MutantNewProcessVerifies) -> ALL_NODES : verified_nodes)))
+  (ALL_NODES - EXCUSED_NODES - (subscribed_nodes & (IS(MutantNewProcessVerifies) -> ALL_NODES : verified_nodes)))
+/* An owner that has not seen a drain mark yet can still register that node as a first member. */
+#define ARE_FIRST_MEMBERS_KNOWN (record != 0 || IS(WitnessLimitFirstMemberIsDraining))
 #define IS_REFUSED(version) \
   (!IS(MutantProposeDrainingNode) && \
    (requests[version].proposed_members & ~members[requests[version].generation] & draining_nodes) != 0)
@@ -223,11 +233,16 @@ end:
   do
   :: STEP(
       IS_RUNNING && !is_verified &&
-      (subscribed_nodes == ALL_NODES || SIZE(SUSPECT_NODES) <= 1 ||
+      ((subscribed_nodes | EXCUSED_NODES) == ALL_NODES || SIZE(SUSPECT_NODES) <= 1 ||
        (IS(MutantTwoDomainsVerify) && SIZE(subscribed_nodes) >= 2)) ->
       WITNESS(WitnessVerifiedWithAbsentNode, subscribed_nodes != ALL_NODES);
+      WITNESS(WitnessDrainedNodeIsExcused, EXCUSED_NODES != 0 && SUSPECT_NODES != 0);
       is_verified = true;
       verified_nodes = verified_nodes | subscribed_nodes
+    )
+  :: STEP(
+      IS_RUNNING && is_verified && draining_nodes != 0 && mark_version == UNVERIFIED && ARE_FIRST_MEMBERS_KNOWN ->
+      mark_version = record
     )
   :: STEP(  /* Another term begins. */
       !is_verified && !is_stable && subscribed_nodes != 0 ->
@@ -235,7 +250,8 @@ end:
       subscribed_nodes = 0
     )
   :: STEP(
-      IS_RUNNING && is_verified && !is_drained && (draining_nodes & subscribed_nodes & ~LISTED_NODES(record)) != 0 ->
+      IS_RUNNING && is_verified && !is_drained && (draining_nodes & subscribed_nodes & ~LISTED_NODES(record)) != 0 &&
+      ARE_FIRST_MEMBERS_KNOWN ->
       is_drained = true
     )
   od
@@ -337,6 +353,7 @@ inline roll_back_store() {
   :: record > 0 -> record--
   :: WAS_RECORDED(record) -> break
   od;
+  mark_version = (record < mark_version -> UNVERIFIED : mark_version);
   is_verified = false;
   subscribed_nodes = 0
 }

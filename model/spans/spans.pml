@@ -156,8 +156,9 @@ end:
       remove_copy();
       record_change()
     )
-  :: STEP(  /* It writes the chunk from its journal, or copies it. */
-      IS_NAMED && !HAS(chunk_nodes | floor_nodes, node) && (HAS(journal_nodes, node) || chunk_nodes != 0) ->
+  :: STEP(  /* It writes the chunk from its journal, or copies it. A member that has left its group learns from the
+              logs/ record which of its entries have committed, so it needs neither a leader nor the span. */
+      !HAS(chunk_nodes | floor_nodes, node) && (HAS(journal_nodes, node) || (IS_NAMED && chunk_nodes != 0)) ->
       ADD(chunk_nodes, node);
       REMOVE(journal_nodes, node)
     )

@@ -340,8 +340,8 @@ void ClusterController::remove_lost_nodes(const NodeNames& lost_nodes, const Dir
 }
 
 void ClusterController::rebuild_store(const NodeNames& lost_nodes, const std::vector<Secret>& status_secrets,
-                                      const DirectoryCallback& callback) {
-  send_command({.request = controller::RebuildStore{lost_nodes, status_secrets}}, callback);
+                                      bool trusts_views, const DirectoryCallback& callback) {
+  send_command({.request = controller::RebuildStore{lost_nodes, status_secrets, trusts_views}}, callback);
 }
 
 void ClusterController::commit_drain_change(const DirectoryChange& change,

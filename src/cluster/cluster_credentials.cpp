@@ -20,6 +20,7 @@ constexpr std::chrono::days kAuthorityValidity{20 * 365};
 constexpr const char* kAuthorityCertificateFile = "authority.pem";
 constexpr const char* kAuthorityKeyFile = "authority.key";
 constexpr const char* kTokenKeysFile = "token-keys";
+constexpr const char* kRecordSecretExtension = ".record-secret";
 constexpr const char* kResumeKeysFile = "edges/resume-keys";
 constexpr const char* kRenewalHint =
     R"( ("hst init --rotate-certificates" renews certificates; for your own authority, see docs/operations/access.md))";
@@ -33,6 +34,10 @@ Path get_identity_path(const ClusterConfig& cluster, const PeerIdentity& identit
 
 Path get_status_secret_path(const ClusterConfig& cluster, std::string_view name) {
   return cluster.credentials_directory / "nodes" / fmt::format("{}.status-secret", name);
+}
+
+Path get_record_secret_path(const ClusterConfig& cluster, std::string_view name) {
+  return cluster.credentials_directory / "nodes" / std::string{name}.append(kRecordSecretExtension);
 }
 
 PeerIdentity get_operator_identity() { return {PeerRole::kClient, std::string{kOperatorName}}; }
@@ -94,6 +99,18 @@ std::vector<Secret> read_secrets(const Path& path) {
   for (const std::string& line : lines)
     std::ranges::copy(absl::HexStringToBytes(line), secrets.emplace_back().begin());
   return secrets;
+}
+
+// A new controller gets the secret of any other, also of one that has left the cluster file.
+void create_missing_record_secrets(const ClusterConfig& cluster) {
+  std::vector<Secret> secrets{generate_secret()};
+  for (const Path& path : std::filesystem::directory_iterator(cluster.credentials_directory / "nodes")) {
+    if (path.extension() == kRecordSecretExtension) secrets = read_secrets(path);
+  }
+  for (const ClusterNode& controller : cluster.controllers) {
+    if (const Path path = get_record_secret_path(cluster, controller.name); !exists(path))
+      write_secrets(path, secrets);
+  }
 }
 
 void create_missing_authority(const Path& directory, const std::string& name) {
@@ -203,6 +220,7 @@ void create_missing_credentials(const ClusterConfig& cluster, Duration validity)
     const Path path = get_status_secret_path(cluster, name);
     if (!exists(path)) write_secrets(path, {generate_secret()});
   }
+  if (!cluster.controllers.empty()) create_missing_record_secrets(cluster);
   for (const Path& path : list_token_key_files(cluster)) {
     if (!exists(path)) write_secrets(path, {generate_secret(), generate_secret()});
   }
@@ -309,6 +327,10 @@ std::vector<Secret> load_resume_keys(const ClusterConfig& cluster) {
 
 Secret load_status_secret(const ClusterConfig& cluster, std::string_view name) {
   return read_secrets(get_status_secret_path(cluster, name)).front();
+}
+
+Secret load_record_secret(const ClusterConfig& cluster, std::string_view controller_name) {
+  return read_secrets(get_record_secret_path(cluster, controller_name)).front();
 }
 
 std::vector<Secret> load_token_keys(const ClusterConfig& cluster) {

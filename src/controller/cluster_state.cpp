@@ -23,13 +23,33 @@ void validate_record(std::string_view key, const Record& record) {
 
 }  // namespace
 
-ClusterState::ClusterState(const View& view) : view_{.version = view.version} {
+ClusterState::ClusterState(const View& view, RecordAuthenticator authenticator)
+    : authenticator_(std::move(authenticator)),
+      view_{.version = view.version, .version_tag = authenticator_.compute_version_tag(view.version)} {
   for (const auto& [key, record] : view.records) store_record(key, record);
 }
 
 const NodeRecord* ClusterState::find_member(std::string_view name) const {
   const auto entry = nodes_.find(name);
   return entry == nodes_.end() || entry->second.state == MemberState::kRemoved ? nullptr : &entry->second;
+}
+
+bool ClusterState::may_report_log(std::string_view name, Incarnation log) const {
+  const std::string_view value = view_.get_value(make_log_key(log));
+  if (value.empty()) return true;
+  const LogRecord record = decode_log(value);
+  return record.start_time == 0 || std::ranges::count(record.listed_names, name) > 0;
+}
+
+// A stored record may have the tag of an earlier secret.
+bool ClusterState::is_authentic(std::string_view key, const Record& record) const {
+  const auto own = view_.records.find(key);
+  return (own != view_.records.end() && own->second.is_same_write(record)) ||
+         record.tag == authenticator_.compute_tag(key, record);
+}
+
+bool ClusterState::is_authentic(const Version& version, std::uint64_t tag) const {
+  return view_.descends_from(version) || tag == authenticator_.compute_version_tag(version);
 }
 
 std::variant<RecordMap, Refusal> ClusterState::apply_request(const Request& request, bool is_verified) const {
@@ -280,9 +300,11 @@ RecordMap ClusterState::recover_records(const View& view) const {
 
 void ClusterState::apply_changes(RecordMap& changes, const Version& version) {
   view_.version = version;
+  view_.version_tag = authenticator_.compute_version_tag(version);
   for (auto& [key, record] : changes) {
     if (record.origin == Version{}) record.origin = version;
     record.commit_number = version.number;
+    record.tag = authenticator_.compute_tag(key, record);
     store_record(key, record);
   }
 }

@@ -4,6 +4,7 @@
 #include <unordered_map>
 #include <variant>
 
+#include "controller/record_authenticator.h"
 #include "controller/requests.h"
 
 namespace hst::controller {
@@ -20,7 +21,7 @@ class ClusterState {
   using NodeMap = std::map<std::string, NodeRecord, std::less<>>;
 
   // Throws Error if a record is malformed.
-  explicit ClusterState(const View& view = {});
+  explicit ClusterState(const View& view = {}, RecordAuthenticator authenticator = RecordAuthenticator{{}});
   ClusterState(const ClusterState&) = delete;
   ClusterState& operator=(const ClusterState&) = delete;
 
@@ -30,7 +31,7 @@ class ClusterState {
   // have changed a record since they diverged, a revocation wins, and otherwise this state. A private record
   // is merged by its kind. Throws Error if a record is malformed.
   RecordMap recover_records(const View& view) const;
-  // Stamps `changes` with `version`, which becomes that of the state, and stores them.
+  // Stamps `changes` with `version`, which becomes that of the state, and with their tags, and stores them.
   void apply_changes(RecordMap& changes, const Version& version);
 
   const View& get_view() const { return view_; }
@@ -45,6 +46,12 @@ class ClusterState {
   const NodeMap& get_nodes() const { return nodes_; }
   // Null for an unknown or removed node.
   const NodeRecord* find_member(std::string_view name) const;
+  // Whether that node may report facts of `log`: its record lists the node, or is not from the log's owner,
+  // as after an upgrade, where each holder adds itself.
+  bool may_report_log(std::string_view name, Incarnation log) const;
+  // Whether a controller of this cluster has written that record, or has sent that version.
+  bool is_authentic(std::string_view key, const Record& record) const;
+  bool is_authentic(const Version& version, std::uint64_t tag) const;
   // Why the cluster still needs that node, or an empty string. Only a verified term can rely on the latter.
   std::string find_duty(std::string_view name) const;
   // Of the last commit that every node receives.
@@ -80,6 +87,7 @@ class ClusterState {
   // `key` is that of the stored record, which still has `previous_number`.
   void index_record(std::string_view key, std::uint64_t previous_number, const Record& record);
 
+  RecordAuthenticator authenticator_;
   View view_;
   CommitOrder shared_order_;
   CommitOrder private_order_;

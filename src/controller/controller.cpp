@@ -5,6 +5,7 @@
 
 #include <bit>
 
+#include "controller/drain_rules.h"
 #include "controller/state_metrics.h"
 #include "hst/control.h"
 #include "support/errors.h"
@@ -17,6 +18,9 @@ namespace {
 constexpr Duration kDelayAnnouncementInterval = std::chrono::milliseconds{500};
 constexpr std::size_t kMaxListedNodeCount = 8;
 constexpr std::size_t kMaxLoggedCommandSize = 512;
+constexpr const char* kRejectedViewReason =
+    "the controller's record-secret does not authenticate the node's view; restore that file, or see \"hst "
+    "ctl rebuild --help\"";
 
 std::string describe_absent_witnesses(std::span<const std::string> names) {
   const std::size_t listed_count = std::min(names.size(), kMaxListedNodeCount);
@@ -32,7 +36,8 @@ std::string describe_absent_witnesses(std::span<const std::string> names) {
 Controller::Controller(ControllerConfig config, MetadataStore& store)
     : config_(std::move(config)),
       endpoint_(configure_endpoint(config_.endpoint), timers_.get_time()),
-      term_keeper_({config_.controller_index, config_.controller_count, [this] { return generate_id(); },
+      term_keeper_({config_.controller_index, config_.controller_count,
+                    RecordAuthenticator{config_.record_secret}, [this] { return generate_id(); },
                     [this] { return server_link_count_ > 0; }, [this] { handle_term_change(); }},
                    store, timers_) {}
 
@@ -108,6 +113,7 @@ void Controller::reset_link(ClientLink& link) {
   }
   link.subscription = {};
   link.is_view_merged = false;
+  link.view_trust = ClientLink::ViewTrust::kByTags;
   link.announced_delay.clear();
   link.holder_report.reset();
 }
@@ -198,23 +204,49 @@ void Controller::handle_subscription(ClientLink& link, Subscribe subscription) {
   term_->waiting_handles.insert(link.channel.get_handle());
   delay_timer_.set_timeout(kDelayAnnouncementInterval);
   close_link_if_rejected(link);
+  if (!link.get_node_name().empty() &&
+      !term_->state.is_authentic(link.subscription.version, link.subscription.version_tag))
+    reject_view(link);
 }
 
-void Controller::handle_page(const ClientLink& link, RecordPage page) {
+void Controller::reject_view(ClientLink& link) {
+  link.view_trust = ClientLink::ViewTrust::kRejected;
+  ++rejected_view_count_;
+  log_error("view rejected", {{"node", link.get_node_name()}, {"reason", kRejectedViewReason}});
+}
+
+void Controller::trust_waiting_views() {
+  for (const ConnectionHandle handle : term_->waiting_handles)
+    links_.at(handle).view_trust = ClientLink::ViewTrust::kByOperator;
+  term_->has_new_input = true;
+}
+
+void Controller::handle_page(ClientLink& link, RecordPage page) {
   std::optional<Upload>& upload = term_->upload;
   if (!upload || upload->handle != link.channel.get_handle() || upload->is_complete) return;
+  term_->has_new_input = true;
+  const auto is_authentic = [this](const auto& entry) {
+    return term_->state.is_authentic(entry.first, entry.second);
+  };
+  if (link.view_trust != ClientLink::ViewTrust::kByOperator &&
+      !std::ranges::all_of(page.records, is_authentic)) {
+    upload.reset();
+    return reject_view(link);
+  }
   upload->view.records.merge(page.records);
   upload->is_complete = page.is_last;
-  term_->has_new_input = true;
   if (!page.is_last)
-    links_.at(upload->handle)
-        .channel.send_message(RequestPage{page.subscription_id, upload->omits_shared_records});
+    link.channel.send_message(RequestPage{page.subscription_id, upload->omits_shared_records});
 }
 
 void Controller::handle_submission(const ClientLink& link, Request request) {
   if (link.get_node_name().empty() || !is_node_request(request))
     throw_invalid_input("the certificate of {:?} may not submit this request", link.identity.name);
   if (term_->waiting_handles.contains(link.channel.get_handle())) return;
+  // The node repeats it, so it takes effect once a rebuild has listed the node.
+  if (const auto* report = std::get_if<RecordLog>(&request);
+      report != nullptr && !term_->state.may_report_log(link.get_node_name(), report->record.log))
+    return log_warning("a node has reported a log that does not list it", {{"node", link.get_node_name()}});
   term_->node_requests.push_back(std::move(request));
   term_->has_new_input = true;
 }
@@ -241,13 +273,16 @@ void Controller::handle_command(ClientLink& link, Command command) {
           fmt::format("rebuild needs credentials/nodes/{}.status-secret; run it on that controller's machine",
                       identity_.name)});
     }
+  }
+  if (rebuild != nullptr) {
     term_->lost_nodes = rebuild->lost_nodes;
-    if (const std::vector<std::string> names = list_absent_witnesses(); !names.empty()) {
+    if (rebuild->trusts_views) trust_waiting_views();
+    if (const auto names = is_active() ? std::vector<std::string>{} : list_absent_witnesses();
+        !names.empty()) {
       term_->lost_nodes.clear();
       return link.channel.send_message(CommandResult{command.id, describe_absent_witnesses(names)});
     }
   }
-  if (rebuild != nullptr) term_->lost_nodes = rebuild->lost_nodes;
   term_->commands.push_back({link.channel.get_handle(), std::move(command)});
   term_->has_new_input = true;
 }
@@ -277,6 +312,8 @@ void Controller::collect_metrics(MetricWriter& writer) const {
   writer.write_value("hst_controller_merged_views_total",
                      "Views of nodes that were merged because the store had lost commits.",
                      merged_view_count_);
+  writer.write_value("hst_controller_rejected_views_total",
+                     "Views that the record secret did not authenticate.", rejected_view_count_);
   term_keeper_.collect_metrics(writer);
   if (is_active()) collect_state_metrics(writer, term_->state, term_->publisher);
 }
@@ -296,7 +333,7 @@ bool Controller::is_trusted_node(const ClientLink& link) const {
   const ClusterState& state = term_->state;
   const std::string& name = link.get_node_name();
   const std::string& cluster_id = link.subscription.cluster_id;
-  if (name.empty()) return false;
+  if (name.empty() || link.view_trust == ClientLink::ViewTrust::kRejected) return false;
   if (state.get_nodes().contains(name)) return state.find_member(name) != nullptr;
   return (!cluster_id.empty() && cluster_id == state.get_view().get_value(kClusterKey)) ||
          std::ranges::count(config_.initial_nodes, name, &ClusterNode::name) > 0;
@@ -328,7 +365,8 @@ void Controller::announce_delays() {
     ClientLink& link = links_.at(handle);
     const std::string& name = link.get_node_name();
     const std::string delay =
-        is_active() && !name.empty() && term_->state.find_member(name) == nullptr
+        link.view_trust == ClientLink::ViewTrust::kRejected ? kRejectedViewReason
+        : is_active() && !name.empty() && term_->state.find_member(name) == nullptr
             ? fmt::format(R"({} is not a member; run "hst ctl publish" with a cluster file that has it)",
                           name)
             : term_delay;
@@ -496,6 +534,7 @@ std::optional<Refusal> Controller::stage_request(const Request& request) {
 bool Controller::register_process(const ClientLink& link) {
   const ConnectionHandle handle = link.channel.get_handle();
   const std::string& name = link.get_node_name();
+  if (link.view_trust == ClientLink::ViewTrust::kRejected) return false;
   ConnectionHandle& newest_handle = term_->registered_handles.try_emplace(name, handle).first->second;
   newest_handle = std::max(newest_handle, handle);
   if (term_->state.find_member(name) == nullptr) return false;
@@ -504,19 +543,26 @@ bool Controller::register_process(const ClientLink& link) {
   return true;
 }
 
-// A drained node may have stopped for good. If it has served again since, every running node has that commit.
+// If a drained node has served again since, every running node has that commit.
 void Controller::update_verification() {
   if (is_verified()) return;
   std::vector<std::string> excused_nodes = term_->lost_nodes;
   for (const auto& [name, record] : term_->state.get_nodes()) {
-    if (record.state == MemberState::kDraining && !term_->subscribed_nodes.contains(name) &&
-        term_->state.find_duty(name).empty()) {
+    if (!term_->subscribed_nodes.contains(name) && is_drain_proven(term_->state, name))
       excused_nodes.push_back(name);
-    }
   }
   if (!list_unverified_nodes(list_members(), term_->subscribed_nodes, excused_nodes).empty()) return;
   log_info("term verified", {{"term", term_keeper_.get_term()}});
   term_->publisher.mark_verified();
+}
+
+bool Controller::stage_verified_marks(const Batch& batch) {
+  if (!is_verified() || (std::exchange(term_->has_verified_marks, true) && batch.commands.empty()))
+    return false;
+  RecordMap changes = plan_verified_marks(term_->state);
+  const bool has_changes = !changes.empty();
+  term_keeper_.stage_changes(std::move(changes));
+  return has_changes;
 }
 
 void Controller::start_batch() {
@@ -557,7 +603,8 @@ void Controller::start_batch() {
     if (!refusal) refusal = stage_request(queued.command.request);
     batch.commands.emplace_back(std::move(queued), std::move(refusal));
   }
-  if (!batch.subscriptions.empty() || !batch.commands.empty() || has_requests)
+  const bool has_marks = stage_verified_marks(batch);
+  if (!batch.subscriptions.empty() || !batch.commands.empty() || has_requests || has_marks)
     term_keeper_.commit_changes([this, batch = std::move(batch)] { finish_batch(batch); });
 }
 

@@ -20,6 +20,7 @@ struct ControllerConfig {
   std::function<ImportedStore()> read_released_store;
   ServerSettings settings;  // For the names of the operators and consumers.
   EndpointConfig endpoint;
+  Secret record_secret{};            // The same for all controllers of a cluster, for good.
   std::function<TimePoint()> clock;  // As in ServerConfig.
 };
 
@@ -84,6 +85,7 @@ class Controller {
     LinkKeyIssuer link_keys;
     LoadMonitor loads;
     bool is_active = false;
+    bool has_verified_marks = false;
     std::set<ConnectionHandle> waiting_handles;  // Their subscriptions await a batch.
     bool has_new_input = false;                  // Since the last attempt to start a batch.
     std::vector<QueuedCommand> commands;
@@ -106,7 +108,9 @@ class Controller {
 
   void handle_message(ClientLink& link, Message message);
   void handle_subscription(ClientLink& link, Subscribe subscription);
-  void handle_page(const ClientLink& link, RecordPage page);
+  void handle_page(ClientLink& link, RecordPage page);
+  void reject_view(ClientLink& link);
+  void trust_waiting_views();
   void handle_submission(const ClientLink& link, Request request);
   void handle_command(ClientLink& link, Command command);
   void forward_query(const ClientLink& link, StatusQuery query);
@@ -133,7 +137,8 @@ class Controller {
   void update_verification();
   std::optional<Refusal> check_removed_copies(const PublishNodes& request) const;
   void forward_report(const ClientLink& link);
-  // Returns whether it has staged changes.
+  // Both return whether they have staged changes.
+  bool stage_verified_marks(const Batch& batch);
   bool plan_spans();
   void start_batch();
   void finish_batch(const Batch& batch);
@@ -148,6 +153,7 @@ class Controller {
   std::optional<Term> term_;
   server::Timer span_timer_{timers_, [] {}};  // Only wakes the caller of run_due_work().
   std::uint64_t merged_view_count_ = 0;
+  std::uint64_t rejected_view_count_ = 0;
   std::string logged_delay_;
   server::Timer delay_timer_{timers_, [this] { announce_delays(); }};
 };

@@ -117,6 +117,7 @@ void ControllerClient::update_subscription() {
   subscription_ = {&link, link.term};
   ++request_.id;
   request_.version = view_.version;
+  request_.version_tag = view_.version_tag;
   request_.cluster_id = view_.get_value(kClusterKey);
   request_.released_digest = compute_entries_digest(released_view_);
   link.channel->send_message(request_);
@@ -179,6 +180,7 @@ void ControllerClient::handle_page(RecordPage page) {
   add_span_deletions(view_.records, page.records);
   apply_record_changes(view_.records, page.records);
   view_.version = page.version;
+  view_.version_tag = page.version_tag;
   released_view_.clear();
   rejection_.clear();
   subscription_.is_fresh = true;

@@ -12,7 +12,7 @@ struct ControllerAddress {
 
 struct ControllerClientConfig {
   std::vector<ControllerAddress> controllers;
-  Subscribe subscription;  // The client sets `id`, `version`, `cluster_id` and `released_digest`.
+  Subscribe subscription;  // The client sets `id` and what describes its view.
   View view;               // The one that a node has saved.
   // Runs when the view has advanced, with the changed records. The first call follows a fresh read.
   std::function<void(RecordMap changes)> update_callback;

@@ -37,6 +37,16 @@ std::string find_group_problem(const NodeList& remaining_nodes, const NodeList& 
       remaining_nodes.size());
 }
 
+// The value of that node's kVerifiedMarkPrefix record.
+std::string encode_mark_origin(const ClusterState& state, const std::string& name) {
+  const Version& origin = state.get_view().records.at(make_key(kNodePrefix, name)).origin;
+  return fmt::format("{} {} ", origin.term_id, origin.number);
+}
+
+bool is_mark_verified(const ClusterState& state, const std::string& name) {
+  return state.get_view().get_value(make_key(kVerifiedMarkPrefix, name)) == encode_mark_origin(state, name);
+}
+
 }  // namespace
 
 std::string find_drain_problem(const ClusterState::NodeMap& nodes, const RecordMap& changes) {
@@ -76,6 +86,19 @@ std::string find_drain_problem(const ClusterState::NodeMap& nodes, const RecordM
         record->node.name);
   }
   return {};
+}
+
+RecordMap plan_verified_marks(const ClusterState& state) {
+  RecordMap changes;
+  for (const auto& [name, record] : state.get_nodes()) {
+    if (record.state == MemberState::kDraining && !is_mark_verified(state, name))
+      changes[make_key(kVerifiedMarkPrefix, name)].value = encode_mark_origin(state, name);
+  }
+  return changes;
+}
+
+bool is_drain_proven(const ClusterState& state, const std::string& name) {
+  return is_mark_verified(state, name) && state.find_duty(name).empty();
 }
 
 }  // namespace hst::controller

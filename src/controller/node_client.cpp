@@ -49,7 +49,7 @@ NodeClient::NodeClient(NodeClientConfig config, Endpoint& endpoint, MetadataStor
 
 void NodeClient::handle_update(RecordMap changes) {
   for (const RecordListener& listener : update_listeners_) listener(changes);
-  saver_.add_update(std::move(changes), client_.get_view().version);
+  saver_.add_update(std::move(changes), client_.get_view().version, client_.get_view().version_tag);
   if (std::exchange(subscription_id_, client_.get_subscription_id()) != client_.get_subscription_id())
     send_requests();
 }

@@ -35,6 +35,7 @@ struct Subscribe {
   // Of what a node without a view has read from the files of a release without a controller, or zero.
   std::uint64_t released_digest = 0;
   bool was_verified = false;  // This process has had an update from a verified term.
+  std::uint64_t version_tag = 0;
 };
 
 // Answers RequestReleasedView.
@@ -53,9 +54,10 @@ struct RecordPage {
   std::uint64_t subscription_id = 0;
   RecordMap records;
   bool is_last = true;
-  // Only the last page's values of these two count.
+  // Only the last page's values of these three count.
   Version version;
   bool is_verified = false;  // The store has every private record that has ever mattered.
+  std::uint64_t version_tag = 0;
 };
 
 // From a node, which sees the result in its view. It repeats the request as long as that lacks the effect.

@@ -134,7 +134,8 @@ void Publisher::send_page(Subscriber& subscriber) const {
   const View& view = state_.get_view();
   RecordPage page{.subscription_id = subscriber.link->subscription.id,
                   .version = view.version,
-                  .is_verified = is_verified_};
+                  .is_verified = is_verified_,
+                  .version_tag = view.version_tag};
   const auto find_remainder = [&](const ClusterState::CommitOrder& order) {
     return std::ranges::subrange(
         order.lower_bound({subscriber.next_position.first, subscriber.next_position.second}), order.end());

@@ -10,10 +10,13 @@ namespace hst::controller {
 
 // A controller's side of a link.
 struct ClientLink {
+  enum class ViewTrust : std::uint8_t { kByTags, kRejected, kByOperator };
+
   MessageChannel channel;
   PeerIdentity identity;
   Subscribe subscription;       // Its `id` is zero without one.
   bool is_view_merged = false;  // The store has the records of the view with `subscription.version`.
+  ViewTrust view_trust = ViewTrust::kByTags;  // A rejected view is no witness, and gets no answer.
   std::string announced_delay;
   // With its arrival time. It counts while this is the node's newest subscription.
   std::optional<std::pair<HolderReport, TimePoint>> holder_report;

@@ -17,7 +17,13 @@ std::string merge_process_values(std::string_view stored_value, std::string_view
   return std::string{is_view_later ? view_value : stored_value};
 }
 
+std::vector<std::string> list_no_readers(std::string_view, std::string_view) { return {}; }
+std::string keep_stored_value(std::string_view stored_value, std::string_view) {
+  return std::string{stored_value};
+}
+
 constexpr RecordKind kPrivateKinds[] = {
+    {kVerifiedMarkPrefix, list_no_readers, keep_stored_value},
     {kProcessPrefix, list_process_readers, merge_process_values},
     {kLogPrefix, list_log_readers, merge_log_values, redact_log_value},
     {kSpanPrefix, list_span_readers, merge_span_values},

@@ -19,15 +19,16 @@ constexpr std::array kSharedAddressKinds{AddressKind::kControl, AddressKind::kPu
 }  // namespace
 
 std::string encode_record(const Record& record) {
-  return fmt::format("{} {} {} {}", record.origin.term_id, record.origin.number, record.commit_number,
-                     record.value);
+  return fmt::format("{} {} {} {} {}", record.origin.term_id, record.origin.number, record.commit_number,
+                     record.tag, record.value);
 }
 
 Record decode_record(std::string_view text) {
   FieldReader reader{text};
   const Version origin{reader.read_number(), reader.read_number()};
   const std::uint64_t commit_number = reader.read_number();
-  return {reader.get_remainder(), origin, commit_number};
+  const std::uint64_t tag = reader.read_number();
+  return {reader.get_remainder(), origin, commit_number, tag};
 }
 
 std::string make_term_key(std::uint64_t term_id) { return make_key(kTermPrefix, std::to_string(term_id)); }

@@ -15,6 +15,8 @@ inline constexpr std::string_view kClusterKey = "cluster";  // The value is the 
 inline constexpr std::string_view kTermPrefix = "terms/";
 inline constexpr std::string_view kNodePrefix = "nodes/";
 inline constexpr std::string_view kProcessPrefix = "processes/";
+// The origin of a `nodes/` record with a drain mark that a verified term has had. No node reads it.
+inline constexpr std::string_view kVerifiedMarkPrefix = "verified-marks/";
 inline constexpr std::string_view kLogPrefix = "logs/";
 inline constexpr std::string_view kOverridePrefix = "overrides/";
 inline constexpr std::string_view kRevocationPrefix = "revocations/";
@@ -35,8 +37,11 @@ struct Record {
   std::string value;                // Empty after a deletion, which deltas and rebuilds need to know of.
   Version origin;                   // The commit that chose `value`. A rebuild keeps it.
   std::uint64_t commit_number = 0;  // The commit that last wrote the record, which may be a rebuild.
+  std::uint64_t tag = 0;            // From RecordAuthenticator.
 
-  bool is_same_write(const Record& other) const { return origin == other.origin && value == other.value; }
+  bool is_same_write(const Record& other) const {
+    return origin == other.origin && value == other.value && tag == other.tag;
+  }
   bool operator==(const Record&) const = default;
 };
 using RecordMap = std::map<std::string, Record, std::less<>>;
@@ -93,6 +98,7 @@ ProcessRecord decode_process(std::string_view value);
 struct View {
   RecordMap records;
   Version version;
+  std::uint64_t version_tag = 0;  // From RecordAuthenticator.
 
   // Empty if the record is absent or deleted.
   std::string_view get_value(std::string_view key) const;

@@ -53,6 +53,7 @@ struct RebuildStore {
   std::vector<std::string> lost_nodes;
   // One must be the controller's, because an old store cannot tell whether the operator is revoked.
   std::vector<Secret> status_secrets;
+  bool trusts_views = false;  // The views of the nodes that wait now need no valid tags.
 };
 
 using Request = std::variant<ChangeDirectory, SetEjection, SetWarmMark, PublishNodes, RegisterProcess,

@@ -219,17 +219,26 @@ void SpanKeeper::record_owners(TimePoint now) {
   }
 }
 
+// A fetched chunk can exceed its span, so any span of the log suffices.
+bool SpanKeeper::may_report_log(const std::string& node_name, Incarnation log) const {
+  return state_.may_report_log(node_name, log) || table_.get_floor(log).reader_names.contains(node_name) ||
+         std::ranges::any_of(table_.list_overlapping_spans({log, 0, UINT64_MAX}),
+                             [&](const Span* span) { return span->record.roles.contains(node_name); });
+}
+
 void SpanKeeper::record_spans(TimePoint now) {
   const std::optional<SystemTime> time = clock_.get_late_time(now);
   while (time && !recording_names_.empty() && changes_.size() < kMaxStepSpanCount) {
     const HolderNode& node = table_.get_node(recording_names_.extract(recording_names_.begin()).value());
     for (const LogRange& range : node.report.expired_ranges) {
+      if (!may_report_log(node.name, range.log)) continue;
       FloorRecord floor = table_.get_floor(range.log);
       const bool is_raised =
           std::exchange(floor.index, std::max(floor.index, range.end_index)) < range.end_index;
       if (floor.reader_names.insert(node.name).second || is_raised) write_floor(std::move(floor));
     }
     for (const UnrecordedSpan& unrecorded : node.report.unrecorded_spans) {
+      if (!may_report_log(node.name, unrecorded.range.log)) continue;
       RecordingPlan plan = plan_recording(table_, node.name, unrecorded, *time);
       for (SpanRecord& span : plan.spans) write_span(std::move(span), now);
       if (plan.floor) write_floor(std::move(*plan.floor));
@@ -237,7 +246,8 @@ void SpanKeeper::record_spans(TimePoint now) {
     // It has become a holder of a span that the floor cuts.
     for (const LogRange& range : node.report.missing_ranges) {
       FloorRecord floor = table_.get_floor(range.log);
-      if (range.begin_index < floor.index && floor.reader_names.insert(node.name).second)
+      if (range.begin_index < floor.index && may_report_log(node.name, range.log) &&
+          floor.reader_names.insert(node.name).second)
         write_floor(std::move(floor));
     }
   }

@@ -47,6 +47,8 @@ class SpanKeeper {
   void mark_node_spans(const HolderNode& node);
   void mark_due_spans(TimePoint now);
   void record_owners(TimePoint now);
+  // Whether the records connect that node with `log`, so that it may claim or expire entries.
+  bool may_report_log(const std::string& node_name, Incarnation log) const;
   void record_spans(TimePoint now);
   void repair_spans(TimePoint now);
   void expire_spans(TimePoint now);

@@ -63,8 +63,10 @@ void TermKeeper::poll_head() {
 void TermKeeper::begin_term(const std::optional<MetadataHead>& head) {
   const MetadataHead previous_head = head.value_or(MetadataHead{});
   head_ = previous_head.make_next_term(config_.generate_id());
-  const Record term{encode_term({previous_head.version}), get_version(head_), head_.version};
-  store_.commit_changes({head, head_, {{make_term_key(previous_head.term_id), encode_record(term)}}},
+  const std::string key = make_term_key(previous_head.term_id);
+  Record term{encode_term({previous_head.version}), get_version(head_), head_.version};
+  term.tag = config_.authenticator.compute_tag(key, term);
+  store_.commit_changes({head, head_, {{key, encode_record(term)}}},
                         require_own_head([this](const StoreResult&) {
                           read_all_records(store_, {.max_record_count = kStorePageRecordCount},
                                            require_own_head(std::bind_front(&TermKeeper::load_state, this)));
@@ -77,7 +79,7 @@ void TermKeeper::load_state(const StoreResult& result) {
     if (key != kInitializedKey) view.records.emplace_hint(view.records.end(), key, decode_record(text));
   }
   is_store_initialized_ = result.records.contains(kInitializedKey);
-  state_ = std::make_unique<ClusterState>(view);
+  state_ = std::make_unique<ClusterState>(view, config_.authenticator);
   last_failure_.clear();
   log_info("term started", {{"term", head_.term}, {"record_count", result.records.size()}});
   config_.term_callback();

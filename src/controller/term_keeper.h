@@ -20,6 +20,7 @@ class TermKeeper {
   struct Config {
     std::size_t controller_index = 0;
     std::size_t controller_count = 1;
+    RecordAuthenticator authenticator;
     std::function<std::uint64_t()> generate_id;
     // Of several controllers, only one that reaches a node renews its term or takes over.
     std::function<bool()> has_node_link;

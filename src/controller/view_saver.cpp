@@ -6,7 +6,7 @@
 namespace hst::controller {
 namespace {
 
-// Two records that only the node's disk has. The origin of the first is the version of the view.
+// Two records that only the node's disk has. The origin and tag of the first are those of the view.
 constexpr const char* kVersionKey = "version";
 constexpr std::string_view kIncarnationPrefix = "incarnations/";
 // After more starts without a controller, the disk counts as old, which is the safe error.
@@ -33,6 +33,7 @@ std::optional<MetadataHead> read_saved_view(MetadataDatabase& database, SavedVie
       Record record = decode_record(text);
       if (key == kVersionKey) {
         saved.view.version = record.origin;
+        saved.view.version_tag = record.tag;
       } else if (key.starts_with(kIncarnationPrefix)) {
         saved.incarnations.push_back(record.origin.term_id);
       } else {
@@ -59,9 +60,9 @@ SavedView open_saved_view(MetadataDatabase& database, std::uint64_t incarnation)
   return saved;
 }
 
-void ViewSaver::add_update(RecordMap changes, const Version& version) {
+void ViewSaver::add_update(RecordMap changes, const Version& version, std::uint64_t version_tag) {
   for (const auto& [key, record] : changes) unsubmitted_changes_[key] = encode_stored_record(key, record);
-  unsubmitted_changes_[kVersionKey] = encode_record({.origin = version});
+  unsubmitted_changes_[kVersionKey] = encode_record({.origin = version, .tag = version_tag});
   updates_.push_back({++last_sequence_, std::move(changes), version});
   apply_timer_.set_timeout(has_failed_ ? Duration{} : kSaveTimeout);
   start_commit();

@@ -42,7 +42,7 @@ class ViewSaver {
   ViewSaver(Config config, MetadataStore& store, server::TimerQueue& timers)
       : config_(std::move(config)), store_(store), timers_(timers) {}
 
-  void add_update(RecordMap changes, const Version& version);
+  void add_update(RecordMap changes, const Version& version, std::uint64_t version_tag);
 
  private:
   struct Update {

@@ -60,6 +60,7 @@ class ControllerProcess {
                          .status_secret = load_status_secret(cluster_, self_.name),
                          .handshake_runner =
                              std::bind_front(&runtime::HandshakeWorkers::try_run, &handshake_workers_)},
+            .record_secret = load_record_secret(cluster_, self_.name),
             .clock = read_clock};
   }
 

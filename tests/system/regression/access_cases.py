@@ -211,3 +211,25 @@ def test_connections_outlast_the_expiry_of_replaced_certificates(cluster: Cluste
         time.sleep(0.2)
     assert feed.wait_for_output(client.input_size), feed.errors
     cluster.check_ctl("revoke", "mallory")
+
+
+@register_case
+def test_rebuild_without_the_record_secret_needs_the_operator(cluster: Cluster) -> None:
+    cluster.start_cluster(gateway_count=2)
+    cluster.check_ctl("revoke", "mallory")
+    cluster.stop_controllers()
+    cluster.erase_disk("controller-0")
+    (cluster.credentials_directory / "nodes" / "controller-0.record-secret").unlink()
+    cluster.write_files()
+    cluster.start_controllers()
+    controller = cluster.controllers["controller-0"]
+    assert wait_until(lambda: controller.errors.count("view rejected") >= 3), controller.errors
+    assert cluster.run_hst("ctl", "locate", "mallory").wait_for_exit() == 1
+    cluster.check_ctl("rebuild", "--trust-views")
+    cluster.check_ctl("revoke", "eve")
+
+    # The nodes now have the tags of the new secret.
+    cluster.stop_controllers()
+    cluster.erase_disk("controller-0")
+    cluster.start_controllers()
+    assert cluster.query_json("--reply-timeout", "20s", "locate", "mallory")["is_revoked"]

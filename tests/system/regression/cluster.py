@@ -128,7 +128,7 @@ class Cluster:
         uri = f"file:{self.get_log_directory(name) / 'view.db'}?mode=ro"
         with contextlib.closing(sqlite3.connect(uri, uri=True)) as database:
             rows = database.execute("SELECT key, value FROM records").fetchall()
-        return {key.decode(): value.decode().split(" ", 3)[3] for key, value in rows}
+        return {key.decode(): value.decode().split(" ", 4)[4] for key, value in rows}
 
     # --- Processes ---
 

@@ -55,6 +55,10 @@ class ControlPlaneTest : public testing::Test {
     get_node(node).schedule_task({}, [&] { get_log_records(node).submit_log(record); });
     simulation_.run_for(100ms);
   }
+  void write_view_records(std::size_t node, const MetadataChanges& changes) {
+    const MetadataHead head = plane_->get_disk(node).read_head().head;
+    plane_->get_disk(node).commit_changes({head, head.make_next_version(), changes});
+  }
   void stop_servers() {
     for (Host* host : simulation_.get_servers()) host->kill_process();
   }
@@ -189,6 +193,57 @@ TEST_F(ControlPlaneTest, LostStoreIsRebuiltFromOneNodeOnceTheOthersAreDeclaredLo
   EXPECT_TRUE(*plane_->find_directory(0) == expected);
 }
 
+TEST_F(ControlPlaneTest, ForgedViewChangesNoRecordAndEndsNoTerm) {
+  start_cluster();
+  plane_->run_command(make_revocation("mallory"));
+  const MemoryDatabase disk = plane_->get_disk(0);
+  const controller::View expected = plane_->read_store();
+  const controller::Version later_version{expected.version.term_id, expected.version.number + 9};
+  for (const controller::Version version : {controller::Version{7, 1000}, later_version}) {
+    get_node(0).kill_process();
+    plane_->get_disk(0) = disk;
+    const std::string deletion = controller::encode_record({.origin = version});
+    write_view_records(0, {{"version", deletion}, {"revocations/account:mallory", deletion}});
+    get_node(0).start_process();
+    simulation_.run_for(10s);
+    EXPECT_FALSE(is_serving(0));
+    EXPECT_THAT(get_node(0).get_program<ClientProgram>().get_client().describe_delay(),
+                HasSubstr("record-secret"));
+    EXPECT_EQ(plane_->read_store().records, expected.records);
+  }
+  EXPECT_THAT(plane_->run_command(make_revocation("eve")).unconfirmed_nodes, ElementsAre("server0"));
+}
+
+TEST_F(ControlPlaneTest, RebuildTakesNoRecordThatANodeHasChanged) {
+  start_cluster();
+  plane_->run_command(make_revocation("mallory"));
+  stop_servers();
+  plane_->get_store() = {};
+  const std::string key = "revocations/account:mallory";
+  controller::Record record = controller::decode_record(plane_->get_disk(0).get_records().at(key));
+  record.value.clear();
+  write_view_records(0, {{key, controller::encode_record(record)}});
+  for (Host* host : {&get_controller(), &get_node(0), &get_node(1)}) host->start_process();
+  simulation_.run_for(10s);
+  EXPECT_FALSE(is_serving(1)) << "the rejected view has counted as a witness";
+  get_node(2).start_process();
+  ASSERT_TRUE(simulation_.run_until([&] { return is_serving(1); }, 3s));
+  EXPECT_TRUE(is_revoked(1, "mallory"));
+  EXPECT_FALSE(is_serving(0));
+}
+
+TEST_F(ControlPlaneTest, OnlyAListedNodeChangesTheRecordOfALog) {
+  start_cluster();
+  LogRecord record = make_log_record(1, 1, {0, 1});
+  record.start_time = 1;
+  submit_log(0, record);
+  submit_log(2, make_log_record(1, 2, {2}));
+  simulation_.run_for(3s);
+  EXPECT_EQ(get_recorded_generation(0, 1), 1);
+  submit_log(1, make_log_record(1, 3, {0, 1}));
+  EXPECT_EQ(get_recorded_generation(0, 1), 3);
+}
+
 TEST_F(ControlPlaneTest, EmptyDisksDoNotMakeANewClusterWhileANodeIsAbsent) {
   start_cluster();
   plane_->run_command(make_revocation("mallory"));
@@ -266,6 +321,33 @@ TEST_F(ControlPlaneTest, TermIsVerifiedOnlyIfAllSuspectNodesShareAFailureDomain)
   get_node(3).start_process();
   EXPECT_TRUE(is_verified());
   EXPECT_TRUE(has_read);
+}
+
+TEST_F(ControlPlaneTest, DrainMarkThatARebuildHasRestoredExcusesNoNode) {
+  start_cluster({.node_count = 5, .domain_count = 5});
+  const MemoryDatabase backup = plane_->get_store();
+  plane_->run_command(
+      {.request = controller::ChangeDirectory{{.drain_marks = {{"server3", true}, {"server4", true}}}}});
+  const auto is_verified_after_restart = [&] {
+    get_controller().crash_process(10ms);
+    simulation_.run_for(10s);
+    return get_controller().get_program<ControllerProgram>().get_controller().is_verified();
+  };
+  get_node(3).kill_process();
+  get_node(4).kill_process();
+  EXPECT_TRUE(is_verified_after_restart());
+
+  // Only those two nodes would know of a log that they shared after the backup.
+  get_controller().kill_process();
+  plane_->get_store() = backup;
+  get_controller().start_process();
+  EXPECT_FALSE(is_verified_after_restart());
+  EXPECT_FALSE(is_verified_after_restart());
+  for (const std::size_t node : {3, 4}) get_node(node).start_process();
+  EXPECT_TRUE(is_verified_after_restart());
+  get_node(3).kill_process();
+  get_node(4).kill_process();
+  EXPECT_TRUE(is_verified_after_restart());
 }
 
 TEST_F(ControlPlaneTest, ViewOfAnotherClusterIsRejected) {

@@ -116,6 +116,18 @@ class SpanKeeperTest : public testing::Test {
   std::map<std::string, SpanStatus> statuses;
 };
 
+TEST_F(SpanKeeperTest, UnrelatedNodeNeitherJoinsNorExpiresASpan) {
+  start_cluster(4);
+  const LogRecord log{.log = kLog, .members = {{"a"}}, .start_time = 1, .listed_names = {"a", "b", "c"}};
+  commit_changes({{make_log_key(kLog), {encode_log(log)}}});
+  report_span("a", kRange, {"b", "c"});
+  reports.at("d").expired_ranges = {kRange};
+  report_span("d", {kLog, 0, 20}, {});
+  EXPECT_THAT(list_ranges(), ElementsAre(kRange));
+  EXPECT_EQ(list_names(), "abc");
+  EXPECT_EQ(state.get_view().get_value(make_floor_key(kLog)), "");
+}
+
 TEST_F(SpanKeeperTest, OverlappingReportsGiveDisjointSpans) {
   start_cluster(3);
   report_span("a", {kLog, 5, 20}, {});
