@@ -818,3 +818,7 @@ Cores of a machine up to the 90%               role  total  nodes  proxies  term
 132.4 s: failover gateway-384 and 1 more  terminals   3.94   0.00     0.00       0.99               1.27   0.33  1.34
 134.6 s: failover gateway-105 and 2 more  terminals   3.94   0.00     0.00       0.98               1.31   0.34  1.31
 ```
+
+## Question after warm gateways
+
+On 250 contended machines, do moves off warm gateways replace the ejections, so that no connection fails without a fault, and do the drain, failovers and logons then meet their limits? One machine has no unequal hosts at this load.
