@@ -487,6 +487,9 @@ Status ServerConnection::check_handoff_start() const {
 }
 
 void ServerConnection::start_handoff(std::unique_ptr<PeerSender> peer, const HandoffTarget& target) {
+  // After such a pause, one order shortly before the freeze does not predict another.
+  constexpr Duration kMinIdleTime = 100ms;
+  was_idle_before_attempt_ = channel_->get_last_segment_time() < context_.now - kMinIdleTime;
   last_epoch_ = get_next_attempt().epoch;
   const OfferMessage offer{
       .secret = channel_->derive_offer_secret(last_epoch_),
@@ -507,7 +510,8 @@ bool ServerConnection::should_request_early_vote() const {
   // With longer pauses between orders, fewer than one in ten cutovers of about 1 ms delays any.
   constexpr Duration kMaxPause = 10ms;
   const bool is_busy =
-      context_.now - channel_->get_last_segment_time() <= kMaxPause || stream_.get_message_packet_count() > 1;
+      (!was_idle_before_attempt_ && context_.now - channel_->get_last_segment_time() <= kMaxPause) ||
+      stream_.get_message_packet_count() > 1;
   return is_busy && !context_.recorder.is_commit_overdue(context_.now);
 }
 

@@ -158,6 +158,7 @@ class ServerConnection final : public Connection {
   BatchNumber last_batch_;
   BatchNumber confirmation_batch_;        // It has the activation, which the source must not forget before.
   Epoch last_epoch_;                      // This epoch, or that of the latest attempt to leave it.
+  bool was_idle_before_attempt_ = false;  // When the latest attempt started.
   bool has_deferred_finish_ = false;      // It precedes `deferred_end_`.
   bool may_receive_end_request_ = false;  // From the previous owner.
 };

@@ -5,6 +5,8 @@ namespace {
 
 // The source usually casts the second vote within this time, and the client then needs only the outcome.
 constexpr Duration kSourceVoteTimeout = 5ms;
+// Under heavy loss, a client this near often relays the vote before the peer link has repaired it.
+constexpr Duration kMaxRelayRtt = 10ms;
 
 }  // namespace
 
@@ -123,7 +125,11 @@ void TargetHandoff::enter_state() {
 
 void TargetHandoff::await_source_vote() {
   is_state_provisional_ = false;
-  source_vote_timeout_.start(kSourceVoteTimeout + 2 * host_.get_stream().get_handoff_queue_delay());
+  const bool is_client_relay =
+      path_estimate_.rtt <= kMaxRelayRtt && decode_loss_rate(path_estimate_.loss_rate) >= kHeavyLossRate;
+  // The shortest timeout still lets the source's vote in the same datagram come first.
+  source_vote_timeout_.start((is_client_relay ? 1ns : kSourceVoteTimeout) +
+                             2 * host_.get_stream().get_handoff_queue_delay());
 }
 
 void TargetHandoff::announce_to_client(Vote vote) {

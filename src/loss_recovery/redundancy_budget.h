@@ -54,9 +54,10 @@ class RedundancyBudget {
     return count;
   }
 
-  // Whether those packets leave a delay that further copies, inside later packets, should remove.
+  // Whether those packets leave a delay that further copies, inside later packets, should remove. Under heavy
+  // loss the next message often precedes the last of them, and takes their turn.
   bool needs_attached_copies() const {
-    return is_path_lossy() && expected_delay_ * std::pow(loss_rate_, get_copy_count()) > kPacketCost;
+    return is_loss_heavy() || expected_delay_ * std::pow(loss_rate_, get_copy_count()) > kPacketCost;
   }
 
   bool is_loss_heavy() const { return loss_rate_ >= kHeavyLossRate; }

@@ -15,6 +15,8 @@ constexpr std::size_t kMinFecPacketCount = 4;
 constexpr int kBlackHoleTimeoutCount = 3;
 // A host does not report a shorter wait. It equals DelaySignal::kMinDelay.
 constexpr Duration kMinQueueDelay = 6ms;
+// The receiver's kAckDelay and the timers' granularity.
+constexpr Duration kEarlyProbeMargin = kAckDelay + 1ms;
 // The most that redundancy lets a lost packet wait for its replacement.
 constexpr Duration kMaxRedundancyInterval = 4ms;
 
@@ -90,8 +92,13 @@ void SegmentSender::handle_feedback(TimePoint now, const Packet& packet, SendBuf
   if (peer_queue_delay_ == 0s || buffer.get_saved_offset() == buffer.get_sent_offset())
     batch_time_ = kImmediately;
   timeout_count_ = 0;
+  // Under heavy loss, progress on earlier bytes is no reason to wait longer for the later ones.
+  const bool keeps_deadline =
+      !buffer.get_unreceived_ranges().empty() && peer_queue_delay_ == 0s && is_loss_heavy();
+  const TimePoint max_deadline = keeps_deadline ? probe_deadline_ : kNever;
   silence_start_time_ = probe_deadline_ = kNever;
   if (buffer.is_awaiting_peer()) restart_probe_timer(now);
+  probe_deadline_ = std::min(probe_deadline_, max_deadline);
 }
 
 void SegmentSender::apply_range_report(const RangeReportFrame& report, SendBuffer& buffer) {
@@ -124,7 +131,15 @@ RetransmissionTimeout SegmentSender::get_timeout() const {
 
 void SegmentSender::restart_probe_timer(TimePoint now) {
   silence_start_time_ = std::min(silence_start_time_, now);
-  probe_deadline_ = now + get_timeout().get_interval(now - silence_start_time_);
+  const Duration silence = now - silence_start_time_;
+  Duration interval = get_timeout().get_interval(silence);
+  // The deviation of a link's RTT is the hosts' wait for their cores, and many times the RTT. Under heavy
+  // loss a missing answer is more often lost than late, and a whole batch waits for it.
+  if (role_ == StreamRole::kPeerLink && is_loss_heavy()) {
+    const Duration standing_rtt = recovery_.get_base_rtt() + recovery_.get_rtt_excess();
+    interval = std::min(interval, std::max(standing_rtt + kEarlyProbeMargin, silence / 2));
+  }
+  probe_deadline_ = now + interval;
 }
 
 // A client that has received a reply reports by itself when it has saved it. An edge does so only after its
@@ -146,8 +161,9 @@ void SegmentSender::handle_timeout(TimePoint now, SendBuffer& buffer) {
     const Duration queue_delay = local_queue_delay_ + estimate_peer_delay(now);
     due_probe_count_ = 1 + get_budget(queue_delay, /*has_timed_out=*/timeout_count_ == 0).get_copy_count();
     // The count also grows while the peer holds bytes that it does not consume, so it may be at its limit
-    // already.
-    timeout_count_ = std::min(timeout_count_ + 1, kBlackHoleTimeoutCount);
+    // already. The early probes of heavy loss do not count.
+    if (!is_loss_heavy() || now - silence_start_time_ >= get_timeout().get_initial())
+      timeout_count_ = std::min(timeout_count_ + 1, kBlackHoleTimeoutCount);
     if (timeout_count_ == kBlackHoleTimeoutCount && recovery_.get_bytes_in_flight() > 0)
       mtu_.handle_black_hole();
     restart_probe_timer(now);
@@ -175,12 +191,15 @@ Duration SegmentSender::estimate_peer_delay(TimePoint now) const {
 
 RedundancyBudget SegmentSender::get_budget(Duration queue_delay, bool has_timed_out) const {
   if (!recovery_.allows_redundancy()) return RedundancyBudget({});
+  const bool is_link = role_ == StreamRole::kPeerLink;
+  // The hosts report their recent peaks. A link has RTT samples enough to measure the standing queue instead.
+  const Duration host_delay = local_queue_delay_ + peer_queue_delay_;
+  if (is_link) queue_delay -= std::min(queue_delay, host_delay);
   // Hosts that report no queue may still wait for their cores. A retransmission waits too, and fewer copies
   // would not shorten that, so it counts as distance (journal/handoff-delay-causes.md).
-  const Duration reported_delay = std::max(queue_delay, local_queue_delay_ + peer_queue_delay_);
+  const Duration reported_delay = is_link ? queue_delay : std::max(queue_delay, host_delay);
   const Duration jitter =
       std::clamp<Duration>(2 * kMinQueueDelay - reported_delay, 0s, recovery_.get_rtt_excess());
-  const bool is_link = role_ == StreamRole::kPeerLink;
   const bool suspects_loss = has_timed_out && reported_delay + recovery_.get_rtt_excess() < kAckDelay;
   const double min_loss_rate = suspects_loss ? RedundancyBudget::kSuspectedLossRate : 0;
   return RedundancyBudget(
@@ -209,8 +228,7 @@ Duration SegmentSender::get_copy_interval() const {
   constexpr double kMaxLoneMessageRate = 8;
   const Duration interval = recovery_.get_rtt().get_minimum() / 16;
   // No later message repeats a lone one, so its own copies must outlast the burst.
-  if (message_rate_.get_rate() < kMaxLoneMessageRate && role_ != StreamRole::kPeerLink &&
-      get_budget(0s).is_loss_heavy())
+  if (message_rate_.get_rate() < kMaxLoneMessageRate && role_ != StreamRole::kPeerLink && is_loss_heavy())
     return 2 * std::clamp<Duration>(interval, 1ms, kMaxRedundancyInterval);
   return interval < 1ms ? 0s : std::min(interval, kMaxRedundancyInterval);
 }
@@ -288,6 +306,7 @@ void SegmentSender::fill_packet(TimePoint now, OutgoingPacket& packet, bool is_r
     if (is_copying_) buffer.mark_lost(copies_.take_copy(now, get_copy_interval()));
   }
   write_segment(now, packet, is_reply, buffer);
+  if (buffer.get_lost_ranges().empty()) is_copying_ = false;
   if (is_loss_probe_due()) --due_probe_count_;
 }
 
@@ -299,7 +318,8 @@ OffsetRange SegmentSender::select_range(std::size_t max_size, bool attaches_copi
   const OffsetRange required = overdue.empty() ? unsent : overdue.front();
   // A packet that leaves anyway is a free copy of the unreceived bytes that fit. A reply needs that copy in
   // every packet, because a client that has the ACK sends no loss probe.
-  const bool takes_copy = required.is_empty() ? is_ack_late_ : attaches_copies;
+  const bool takes_copy =
+      required.is_empty() ? is_ack_late_ || (attaches_copies && is_loss_heavy()) : attaches_copies;
   for (const StreamOffset begin :
        {takes_copy ? get_unreceived_span(buffer).begin : required.begin, required.begin}) {
     if (unsent.end - begin <= max_size) return {begin, unsent.end};

@@ -39,6 +39,10 @@ class SegmentSender {
   RetransmissionTimeout get_timeout() const;
   // A timeout that no delay explains suggests a loss that the estimate lacks.
   RedundancyBudget get_budget(Duration queue_delay, bool has_timed_out = false) const;
+  // False during congestion, whose loss is not random.
+  bool is_loss_heavy() const {
+    return recovery_.allows_redundancy() && recovery_.get_loss_estimator().get_rate() >= kHeavyLossRate;
+  }
   void set_congestion_reported(bool is_reported) { recovery_.set_congestion_reported(is_reported); }
   TrainLossFrame take_train_losses() { return recovery_.take_train_losses(); }
   AnswerDelay& get_answer_delay() { return answer_delay_; }

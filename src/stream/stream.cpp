@@ -71,9 +71,10 @@ RepeatSchedule Stream::get_repeat_schedule(int round_trip_count) const {
 }
 
 bool Stream::handle_packet(TimePoint now, const Packet& packet, bool is_in_order, Duration reply_delay) {
-  // Neither an idle connection nor a bulk transfer gets FEC symbols.
-  if (packet.data.size() >= kBaseDatagramSize ||
-      (!packet.header.segment && packet.find_frame<PingFrame>() != nullptr)) {
+  // Neither an idle connection nor a bulk transfer gets FEC symbols, but the full packets of a batch do.
+  const bool is_bulk = packet.data.size() >= kBaseDatagramSize &&
+                       !(sender_.get_role() == StreamRole::kPeerLink && is_path_lossy());
+  if (is_bulk || (!packet.header.segment && packet.find_frame<PingFrame>() != nullptr)) {
     receive_buffer_.discard_history();
   } else if (!packet.data.empty() && needs_early_history(sender_.get_recovery())) {
     receive_buffer_.keep_history();

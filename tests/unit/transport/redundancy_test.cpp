@@ -112,7 +112,7 @@ TEST(RedundancyBudgetTest, CopiesRiseWithLossAndFallWithQueueDelayAndMessageRate
       {"30%", {0.3, 30ms}, 3, true},
       {"30%, overloaded", {0.3, 30ms, 6ms}, 1, true},
       {"30%, far behind", {0.3, 30ms, 100ms}, 0, true},
-      {"30%, quiet", {0.3, 30ms, 0ms, 1}, 5, false},
+      {"30%, quiet", {0.3, 30ms, 0ms, 1}, 5, true},
       {"30%, quiet, overloaded", {0.3, 30ms, 6ms, 1}, 3, true},
       {"30% between servers, overloaded", {0.3, 300us, 6ms, 100, true}, 0, true},
       {"30%, quiet, far behind", {0.3, 30ms, 50ms, 1}, 0, true},
