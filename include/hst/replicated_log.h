@@ -9,6 +9,7 @@
 #include <vector>
 
 #include "hst/delivery_log.h"
+#include "hst/events.h"
 #include "hst/replicated_store.h"
 #include "hst/span_types.h"
 
@@ -126,6 +127,15 @@ enum class ResumeStatus : std::uint8_t {
   kExpired,  // It has not resumed, and never will.
 };
 
+// A session's end that a log has committed, and that has not been confirmed.
+struct PendingSessionEnd {
+  std::string account;
+  CloseCause cause{};
+  ReasonCode reason_code = ReasonCode::kUnspecified;
+  HandoffActivated state;     // Of the session, at its end. Empty if the log lacks it.
+  bool awaits_state = false;  // The call of record_final_state() has not committed yet.
+};
+
 // Performs no I/O itself: it uses the Endpoint's peer links and the LogFileSystem's workers, and takes its
 // randomness from the LogFileSystem. Not thread-safe.
 class ReplicatedLog final : public ReplicatedStore {
@@ -184,6 +194,17 @@ class ReplicatedLog final : public ReplicatedStore {
   std::size_t end_interrupted_sessions(std::string_view account);
   // True until each of those sessions has ended, or has a new successor.
   bool is_ending_sessions(std::string_view account) const;
+  // From now on, each end in this node's log or in a sealed one keeps its row until confirm_session_end().
+  void enable_session_end_delivery();
+  // The ownerships with such an end, each once. The members of a sealed log may repeat a confirmed one.
+  std::vector<OwnershipId> take_session_ends();
+  bool has_session_ends() const;
+  // Empty once it has been confirmed, or this node has given that log up.
+  std::optional<PendingSessionEnd> find_session_end(const OwnershipId& ownership) const;
+  // Does nothing unless that ownership has a committed end.
+  void confirm_session_end(const OwnershipId& ownership);
+  // Gives the end that this node has just recorded for `ownership` a state, even if it was not resumable.
+  void record_final_state(const OwnershipId& ownership, std::uint32_t state_version, ByteView state);
   ReplicationStatus get_status() const;
   // ReplicationStatus::disk_failure, without the cost of the other fields.
   std::optional<std::string> get_disk_failure() const;

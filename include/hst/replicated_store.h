@@ -69,7 +69,8 @@ enum class CloseCause : std::uint8_t;
 
 // What an ownership knows of its connection's session: docs/concepts/session-events.md.
 struct SessionRecord {
-  enum class Kind : std::uint8_t { kStart, kUpdate, kEnd };
+  // kConfirmation follows kEnd, once the application has applied that. Its other fields are empty.
+  enum class Kind : std::uint8_t { kStart, kUpdate, kEnd, kConfirmation };
   Kind kind = Kind::kUpdate;
   std::string_view account;  // In an update, empty if the session has ended or is another ownership's.
   StreamOffset offset;       // The delivered bytes end here.

@@ -22,7 +22,8 @@ void select_ownership_record(std::uint64_t record_index, const OwnershipRecord& 
       selected.dependencies.push_back({predecessor.incarnation, predecessor.position});
   }
   const auto* session = std::get_if<SessionRecord>(&record.details);
-  if (!session || session->kind == SessionRecord::Kind::kUpdate || !subscription.includes_events ||
+  if (!session || session->kind == SessionRecord::Kind::kUpdate ||
+      session->kind == SessionRecord::Kind::kConfirmation || !subscription.includes_events ||
       !subscription.includes_account(session->account))
     return;
   selected.events.push_back({record_index, session->kind == SessionRecord::Kind::kEnd, record.connection,

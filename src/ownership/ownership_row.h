@@ -17,8 +17,16 @@ struct SessionRow {
   HST_WIRE_FIELDS(account, cause, handoff_target)
 };
 
+// A session's end, from its record until its confirmation.
+struct PendingEnd {
+  std::string account;
+  CloseCause cause{};
+  ReasonCode reason_code = ReasonCode::kUnspecified;
+  HST_WIRE_FIELDS(account, cause, reason_code)
+};
+
 struct OwnershipRow {
-  // The stored form of all fields but `session`.
+  // The stored form of all fields but `session` and `pending_end`.
   struct Image {
     bool is_activated = false;
     bool is_fenced = false;
@@ -35,15 +43,19 @@ struct OwnershipRow {
   StreamOffset end_offset;
   std::uint64_t end_index = 0;  // Of the last entry that ended, fenced or resumed it. Zero while it is open.
   std::uint64_t end_position = 0;         // Of the entry that ended it.
-  std::unique_ptr<ResumableState> state;  // Null if it cannot be resumed.
+  std::unique_ptr<ResumableState> state;  // For a resume, or for the handlers of `pending_end`.
   std::unique_ptr<Successor> successor;
   std::unique_ptr<SessionRow> session;
+  std::unique_ptr<PendingEnd> pending_end;
 
   static OwnershipRow from_image(const Image& image, const std::optional<SessionRow>& session);
   // Its views are valid until the next change of the row.
   Image to_image() const;
 
   bool has_open_session() const { return session && !session->account.empty(); }
+  bool has_unsettled_session() const { return has_open_session() || pending_end; }
+  // For the row of a connection.
+  bool has_resumable_state() const { return state && state->get_secret_hash() != Secret{}; }
   bool has_ended() const { return end_index != 0; }
 };
 

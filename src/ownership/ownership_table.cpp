@@ -135,6 +135,9 @@ void OwnershipTable::apply_record(std::uint64_t index, const OwnershipRecord& re
                    if (row.state) row.state->apply_output(output);
                  },
                  [&](const StateRecord& state) {
+                   // The final state of a session that could not be resumed.
+                   if (!row.state && state.is_checkpoint && key.connection != kAccountConnection)
+                     row.state = std::make_unique<ResumableState>(Secret{});
                    if (!row.state) return;
                    if (key.connection != kAccountConnection) return row.state->apply_state(state);
                    // An account's first state record is a checkpoint, which names it.
@@ -154,7 +157,10 @@ void OwnershipTable::apply_end(std::uint64_t index, const OwnershipKey& key, Own
   const bool may_be_successor = row.state && key.epoch > Epoch{1};
   if (record.retention == EndRecord::Retention::kNothing && !may_be_successor && !row.has_ended())
     return erase_row(key);
-  if (record.retention != EndRecord::Retention::kState) remove_state(key, row);
+  if (record.retention != EndRecord::Retention::kState && row.state) {
+    row.state->forbid_resume();
+    if (!row.has_unsettled_session()) remove_state(key, row);
+  }
   if (row.has_open_session()) interrupted_sessions_.push_back(key);
   mark_ended(index, key, row);
 }
@@ -163,16 +169,29 @@ void OwnershipTable::apply_end(std::uint64_t index, const OwnershipKey& key, Own
 void OwnershipTable::apply_session(const OwnershipKey& key, const SessionRecord& record) {
   if (!find_row(key)) return;
   OwnershipRow& row = *rows_.find_row(key);
-  if (record.kind == SessionRecord::Kind::kEnd || (record.account.empty() && record.handoff_target.empty())) {
+  const bool is_end = record.kind == SessionRecord::Kind::kEnd;
+  if (is_end && !record.account.empty())
+    restore_pending_end(key, {std::string(record.account), record.cause, record.reason_code});
+  if (record.kind == SessionRecord::Kind::kConfirmation) {
+    row.pending_end.reset();
+  } else if (is_end || (record.account.empty() && record.handoff_target.empty())) {
     // Only a resume needs to know that the session has ended.
-    row.session = row.state ? std::make_unique<SessionRow>() : nullptr;
-    return;
+    row.session = row.has_resumable_state() ? std::make_unique<SessionRow>() : nullptr;
+  } else {
+    row.session = std::make_unique<SessionRow>(
+        SessionRow{std::string(record.account),
+                   record.cause,
+                   {record.handoff_target.begin(), record.handoff_target.end()}});
+    if (row.has_ended() && row.has_open_session()) interrupted_sessions_.push_back(key);
   }
-  row.session =
-      std::make_unique<SessionRow>(SessionRow{std::string(record.account),
-                                              record.cause,
-                                              {record.handoff_target.begin(), record.handoff_target.end()}});
-  if (row.has_ended() && row.has_open_session()) interrupted_sessions_.push_back(key);
+  if (!row.has_unsettled_session() && !row.has_resumable_state()) remove_state(key, row);
+}
+
+void OwnershipTable::restore_pending_end(const OwnershipKey& key, PendingEnd end) {
+  OwnershipRow* row = rows_.find_row(key);
+  if (!row) return;
+  row->pending_end = std::make_unique<PendingEnd>(std::move(end));
+  interrupted_sessions_.push_back(key);
 }
 
 void OwnershipTable::index_account(const OwnershipKey& key, const OwnershipRow& row) {
@@ -252,7 +271,7 @@ std::vector<OwnershipKey> OwnershipTable::take_interrupted_sessions(std::size_t 
   for (std::size_t count = listed_count; seal_scan_ && count < max_count; ++count) {
     const std::optional<OwnershipKey> key = rows_.advance_scan(*seal_scan_);
     const OwnershipRow* row = key ? find_row(*key) : nullptr;
-    if (row && row->has_open_session()) keys.push_back(*key);
+    if (row && row->has_unsettled_session()) keys.push_back(*key);
     if (!key) seal_scan_.reset();
   }
   return keys;

@@ -48,6 +48,7 @@ class OwnershipTable {
   std::optional<OwnershipKey> advance_scan(RowMap::Scan& scan) const { return rows_.advance_scan(scan); }
   void restore_row(const OwnershipKey& key, OwnershipRow row);
   void extend_row(const OwnershipKey& key, StateField field, ByteView data);
+  void restore_pending_end(const OwnershipKey& key, PendingEnd end);
   void restore_horizon(std::uint64_t horizon) { header_.horizon = horizon; }
   void erase_row(OwnershipKey key);
   // For an obsolete table: erases as many rows as take a fraction of a millisecond.
@@ -76,8 +77,9 @@ class OwnershipTable {
   // kPending unless is_fenced(key).
   DeliveryAnswer get_answer(const OwnershipKey& key, DeliveryStore::ObservedPositions positions) const;
   std::vector<OwnershipKey> list_fenced_keys() const;
-  // Includes each ownership that has ended or was fenced with an open session since the last call, but
-  // examines at most `max_count` of them. has_interrupted_sessions() tells whether more are left.
+  // Includes each ownership that has ended or was fenced with an open session, or has got a pending end,
+  // since the last call, but examines at most `max_count` of them. has_interrupted_sessions() tells whether
+  // more are left.
   std::vector<OwnershipKey> take_interrupted_sessions(std::size_t max_count = SIZE_MAX);
   bool has_interrupted_sessions() const { return !interrupted_sessions_.empty() || seal_scan_; }
 

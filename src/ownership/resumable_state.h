@@ -49,6 +49,9 @@ class ResumableState {
   void replace_prefix(std::size_t size, ByteView checkpoint);
   static std::size_t get_stored_size(ByteView change);
 
+  // No secret has the hash zero.
+  void forbid_resume() { secret_hash_ = {}; }
+
   const Secret& get_secret_hash() const { return secret_hash_; }
   // Whether the session's state accounts for every delivered and written byte.
   bool is_current() const { return is_current_; }

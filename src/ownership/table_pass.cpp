@@ -49,7 +49,15 @@ struct PassExtension {
   HST_WIRE_FIELDS(key, field, data)
 };
 
-using PassItem = std::variant<PassBegin, PassRow, PassEntry, PassEnd, PassExtension>;
+// It follows its row's image.
+struct PassPendingEnd {
+  static constexpr std::uint8_t kType = 6;
+  OwnershipKey key;
+  PendingEnd end;
+  HST_WIRE_FIELDS(key, end)
+};
+
+using PassItem = std::variant<PassBegin, PassRow, PassEntry, PassEnd, PassExtension, PassPendingEnd>;
 
 PassRow make_pass_row(const OwnershipKey& key, const OwnershipRow* row) {
   PassRow result{key, {}, {}};
@@ -89,6 +97,7 @@ bool TablePass::append_next_item() {
   } else if (const std::optional<OwnershipKey> key = table_.advance_scan(*scan_)) {
     const OwnershipRow* row = table_.find_row(*key);
     image_size_ += append_item(buffer_, make_pass_row(*key, row));
+    if (row && row->pending_end) image_size_ += append_item(buffer_, PassPendingEnd{*key, *row->pending_end});
     extended_key_ = *key;
     if (row && row->state) std::ranges::move(row->state->list_extensions(), std::back_inserter(extensions_));
   } else {
@@ -143,6 +152,7 @@ PassDecoder::State PassDecoder::apply_item(ByteView input) {
                      table_.restore_row(row.key, OwnershipRow::from_image(*row.image, row.session));
                  },
                  [&](const PassExtension& part) { table_.extend_row(part.key, part.field, part.data); },
+                 [&](const PassPendingEnd& pending) { table_.restore_pending_end(pending.key, pending.end); },
                  [&](const PassEntry& entry) { table_.apply_entry(entry.entry); },
                  [&](const PassEnd& end) { table_.restore_horizon(end.horizon); },
              },

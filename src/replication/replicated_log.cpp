@@ -360,7 +360,7 @@ ResumeStatus ReplicatedLog::get_resume_status(ConnectionId connection, Epoch epo
   if (log == nullptr) return ResumeStatus::kFenced;
   // A fence keeps the state, and voids a later end.
   const OwnershipRow* row = log->get_table().find_row({connection, epoch});
-  if (row == nullptr || !row->state) return ResumeStatus::kExpired;
+  if (row == nullptr || !row->has_resumable_state()) return ResumeStatus::kExpired;
   return log->get_table().is_fenced({connection, epoch}) ? ResumeStatus::kFenced : ResumeStatus::kPossible;
 }
 
@@ -372,6 +372,25 @@ std::size_t ReplicatedLog::end_interrupted_sessions(std::string_view account) {
 
 bool ReplicatedLog::is_ending_sessions(std::string_view account) const {
   return implementation_->sessions.has_pending_end(account);
+}
+
+void ReplicatedLog::enable_session_end_delivery() { implementation_->sessions.enable_delivery(); }
+
+std::vector<OwnershipId> ReplicatedLog::take_session_ends() { return implementation_->sessions.take_ends(); }
+
+std::optional<PendingSessionEnd> ReplicatedLog::find_session_end(const OwnershipId& ownership) const {
+  return implementation_->sessions.find_end(ownership);
+}
+
+bool ReplicatedLog::has_session_ends() const { return implementation_->sessions.has_ends(); }
+
+void ReplicatedLog::confirm_session_end(const OwnershipId& ownership) {
+  implementation_->sessions.confirm_end(ownership);
+}
+
+void ReplicatedLog::record_final_state(const OwnershipId& ownership, std::uint32_t state_version,
+                                       ByteView state) {
+  implementation_->sessions.record_final_state(ownership, state_version, state);
 }
 
 ReplicationStatus ReplicatedLog::get_status() const {

@@ -33,7 +33,8 @@ ResumeResult ResumeCoordinator::advance_attempt(const ResumeRequest& request, At
     log->request_current_table();
     return ResumePending{};
   }
-  if (!row->state) return ResumeDenied{"the log has no resumable state of the lost ownership"};
+  if (!row->has_resumable_state())
+    return ResumeDenied{"the log has no resumable state of the lost ownership"};
   // Nothing has authenticated the request before this, so nothing before it may fence.
   if (row->state->get_secret_hash() != request.resume_secret_hash)
     return ResumeDenied{"the resume secret is wrong"};

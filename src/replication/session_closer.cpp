@@ -42,9 +42,13 @@ bool SessionCloser::add_tasks(std::size_t max_count) {
   return is_complete;
 }
 
-const OwnershipRow* SessionCloser::find_open_row(const OwnershipId& ownership) const {
+const OwnershipRow* SessionCloser::find_row(const OwnershipId& ownership) const {
   const HeldLog* log = registry_.find_log(ownership.incarnation);
-  const OwnershipRow* row = log ? log->get_table().find_row(to_key(ownership)) : nullptr;
+  return log ? log->get_table().find_row(to_key(ownership)) : nullptr;
+}
+
+const OwnershipRow* SessionCloser::find_open_row(const OwnershipId& ownership) const {
+  const OwnershipRow* row = find_row(ownership);
   return row && row->has_open_session() ? row : nullptr;
 }
 
@@ -106,6 +110,8 @@ void SessionCloser::run_update(bool is_tick) {
   if (is_late) advance_sweep(SIZE_MAX);
   if (is_tick && !sweep_) {
     std::erase_if(client_closes_, [this](const auto& entry) { return !find_open_row(entry.first); });
+    std::erase_if(final_state_positions_,
+                  [this](const auto& entry) { return entry.second <= owner_.get_committed_position(); });
     expire_resumes();
     query_count_ = 0;
     sweep_ = Sweep{.start_time = now, .step_time = now};
@@ -135,9 +141,64 @@ bool SessionCloser::can_finish_task(const HeldLog& log, const Task& task) const 
          task.holder_search_time > context_.schedule.get_time() - context_.config.answer_retention;
 }
 
+void SessionCloser::postpone_expiry(HeldLog& log, const OwnershipId& ownership, bool is_overdue) {
+  log.postpone_expiry(context_.schedule.get_time() + 2 * Schedule::kTickInterval, is_overdue);
+  if (log.get_id() == context_.incarnation) unsettled_rows_.push_back(to_key(ownership));
+}
+
+// A fenced row takes no confirmation, so its task remembers that until the row expires.
+bool SessionCloser::advance_pending_end(const OwnershipId& ownership, Task& task) {
+  HeldLog& log = *registry_.find_log(ownership.incarnation);
+  if (!is_responsible_for(log)) return false;
+  if (task.end_status == EndStatus::kNew) {
+    task.end_status = EndStatus::kDelivered;
+    is_delivery_enabled_ ? undelivered_ends_.push_back(ownership) : confirm_end(ownership);
+  }
+  if (task.end_status != EndStatus::kConfirmed) postpone_expiry(log, ownership, /*is_overdue=*/false);
+  return true;
+}
+
+std::optional<PendingSessionEnd> SessionCloser::find_end(const OwnershipId& ownership) const {
+  const OwnershipRow* row = find_row(ownership);
+  const auto task = tasks_.find(ownership);
+  if (!row || !row->pending_end || (task != tasks_.end() && task->second.end_status == EndStatus::kConfirmed))
+    return std::nullopt;
+  PendingSessionEnd end{row->pending_end->account, row->pending_end->cause, row->pending_end->reason_code};
+  if (const ResumableState* state = row->state.get(); state && state->is_current())
+    end.state = {state->copy_checkpoint(), state->copy_changes(), state->get_state_version()};
+  const auto position = final_state_positions_.find(ownership);
+  end.awaits_state =
+      position != final_state_positions_.end() && position->second > owner_.get_committed_position();
+  return end;
+}
+
+void SessionCloser::record_final_state(const OwnershipId& ownership, std::uint32_t state_version,
+                                       ByteView state) {
+  append_state(to_key(ownership), {/*is_checkpoint=*/true, state_version, state});
+  final_state_positions_[ownership] = owner_.get_end_position();
+}
+
+void SessionCloser::append_state(const OwnershipKey& key, const StateRecord& record) {
+  owner_.append_own_record(OwnershipRecord{key.connection, key.epoch, record}, record.data.size());
+}
+
+void SessionCloser::confirm_end(const OwnershipId& ownership) {
+  const OwnershipRow* row = find_row(ownership);
+  if (!row || !row->pending_end) return;
+  const bool is_new =
+      std::exchange(tasks_[ownership].end_status, EndStatus::kConfirmed) != EndStatus::kConfirmed;
+  if (is_new && ownership.incarnation == context_.incarnation &&
+      !owner_.find_log()->get_table().is_fenced(to_key(ownership))) {
+    owner_.append_own_record(OwnershipRecord{ownership.connection, ownership.epoch,
+                                             SessionRecord{SessionRecord::Kind::kConfirmation}},
+                             0);
+  }
+}
+
 bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
-  const OwnershipRow* row = find_open_row(ownership);
-  if (!row) return false;
+  const OwnershipRow* row = find_row(ownership);
+  if (row && row->pending_end) return advance_pending_end(ownership, task);
+  if (!row || !row->has_open_session()) return false;
   HeldLog* log = registry_.find_log(ownership.incarnation);
   // Otherwise this member only measures resume_timeout, for a session that was interrupted while the owner
   // ran.
@@ -172,8 +233,7 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
                     ownership.connection.get_value()));
     return false;
   }
-  log->postpone_expiry(now + 2 * Schedule::kTickInterval, is_overdue);
-  if (log->get_id() == context_.incarnation) unsettled_rows_.push_back(to_key(ownership));
+  postpone_expiry(*log, ownership, is_overdue);
 
   if (successor && successor->log == context_.incarnation && successor->epoch == task.claimed_epoch) {
     const OwnershipKey key{ownership.connection, std::exchange(task.claimed_epoch, {})};
@@ -181,6 +241,12 @@ bool SessionCloser::advance_task(const OwnershipId& ownership, Task& task) {
                                   row->has_ended() ? row->end_position : log->get_table().get_position()};
     owner_.append_own_record({key.connection, key.epoch, ActivationRecord{row->end_offset, predecessor}}, 0);
     append_end(ownership, key, *row);
+    if (const ResumableState* state = row->state.get();
+        state && state->is_current() && is_delivery_enabled_) {
+      append_state(key, {/*is_checkpoint=*/true, state->get_state_version(), state->copy_checkpoint()});
+      for (const Bytes& change : state->copy_changes())
+        append_state(key, {/*is_checkpoint=*/false, state->get_state_version(), change});
+    }
   } else if (now >= task.due_time && successor && !task.is_successor_void) {
     send_queries(ownership, task);
   } else if (now >= task.due_time && owner_.can_commit()) {

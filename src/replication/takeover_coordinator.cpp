@@ -30,7 +30,8 @@ TakeoverResult TakeoverCoordinator::request_takeover(const TakeoverRequest& requ
   const Epoch replaced_epoch = row.successor ? row.successor->epoch : Epoch{};
   const Epoch last_epoch = std::max({ownership.epoch, replaced_epoch, request.ticket_epoch});
   // No member makes an offer for a higher epoch.
-  if (!row.state || !row.state->is_current() || last_epoch.get_value() > core::kMaxStreamOffset)
+  if (!row.has_resumable_state() || !row.state->is_current() ||
+      last_epoch.get_value() > core::kMaxStreamOffset)
     return {Kind::kEnded};
   log->propose_command(ResumeCommand{
       to_key(ownership), replaced_epoch, {core::get_next_takeover_epoch(last_epoch), {}, request.requester}});

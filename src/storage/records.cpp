@@ -8,7 +8,9 @@ constexpr EndRecord::Retention get_last_enumerator(EndRecord::Retention) {
   return EndRecord::Retention::kState;
 }
 
-constexpr SessionRecord::Kind get_last_enumerator(SessionRecord::Kind) { return SessionRecord::Kind::kEnd; }
+constexpr SessionRecord::Kind get_last_enumerator(SessionRecord::Kind) {
+  return SessionRecord::Kind::kConfirmation;
+}
 
 namespace storage {
 namespace {
