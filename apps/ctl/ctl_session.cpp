@@ -73,8 +73,7 @@ int CtlSession::drain_nodes() {
   const NodeNames nodes = expand_node_ranges(options_.node_ranges);
   options_.policy.timeout = options_.drain_timeout.value_or(options_.policy.timeout);
   const OperationResult result = run_operation([&](const Callback& callback) {
-    controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs,
-                            /*waits_for_resumes=*/!options_.drain_timeout);
+    controller_.drain_nodes(nodes, options_.policy, callback, options_.keeps_logs);
   });
   return finish_moves(result, nodes);
 }

@@ -9,6 +9,7 @@
 #include "hst/error.h"
 #include "hst/mailbox.h"
 #include "hst/message.h"
+#include "hst/session_end.h"
 #include "hst/types.h"
 
 namespace hst {
@@ -55,6 +56,9 @@ class Account {
   virtual void handle_message(std::string_view sender, ByteView message);
   // Runs once, as a turn, for each message of this account that `receiver` will never handle.
   virtual void handle_returned_message(std::string_view /*receiver*/, ByteView /*message*/, ReturnReason) {}
+  // Runs once for each session that has had a turn, after its last order and its own last handler, also if
+  // its gateway has crashed. Its changes are saved.
+  virtual void handle_session_end(ConnectionId /*connection*/, const SessionEnd& /*end*/) {}
   // Returns what Application::restore_account() needs, in the format of ApplicationProtocol::state_version.
   virtual Bytes save_state() const = 0;
 
@@ -81,7 +85,7 @@ class Account {
   bool is_suspended() const;
   void end_suspension();
 
-  // The connections on this node and the latest others, oldest first.
+  // The sessions that have not ended and the latest others, oldest first.
   std::vector<SessionProgress> list_sessions() const;
   // The connection handles no further input on any node, and is closed. Returns its final offset if it is
   // listed. It must not be the connection whose handler is running.

@@ -32,7 +32,6 @@ struct AccountRequested {
   bool keeps_sessions = false;
   // See request_release().
   bool has_unmovable_sessions = false;
-  bool is_urgent = false;
 };
 
 // The account stays at `owner`. The claim continues.
@@ -40,9 +39,15 @@ struct AccountRefused {
   std::string owner;
 };
 
+// Between the Servers that deliver and apply the end of one of the account's sessions.
+struct SessionEndMessage {
+  std::string node_name;  // The other node, which may be this one.
+  Bytes data;
+};
+
 struct AccountEvent {
   std::string account;
-  std::variant<AccountAcquired, AccountLost, AccountRequested, AccountRefused> details;
+  std::variant<AccountAcquired, AccountLost, AccountRequested, AccountRefused, SessionEndMessage> details;
 };
 
 struct AccountClaim {
@@ -74,9 +79,10 @@ class AccountStore {
   virtual void claim_account(const std::string& account, AccountClaim claim) = 0;
   // AccountAcquired may still follow.
   virtual void cancel_claim(const std::string& account) = 0;
-  // Tells `owner`, which has refused the claim, that this node's sessions cannot move there. `is_urgent`
-  // means that this node is stopping, and needs the account only for the last handlers of ended sessions.
-  virtual void request_release(const std::string& account, const std::string& owner, bool is_urgent) = 0;
+  // Tells `owner`, which has refused the claim, that this node's sessions cannot move there.
+  virtual void request_release(const std::string& account, const std::string& owner) = 0;
+  // It can be lost.
+  virtual void send_session_end_message(const std::string& account, const SessionEndMessage& message) = 0;
 
   // The position of the batch with the latest record, or empty if that ownership has been lost.
   virtual std::optional<std::uint64_t> find_end_position(Epoch account_epoch) const = 0;

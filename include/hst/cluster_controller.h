@@ -89,9 +89,9 @@ class ClusterController {
   void query_statuses(const Callback& callback);
   // Sets the drain marks and moves every connection away. Unless the nodes are to return with their logs
   // (`keeps_logs`), it also waits until other nodes have copies of those. That fails for a gateway with
-  // replica_count = 1. See DrainRequest for `waits_for_resumes`.
+  // replica_count = 1.
   void drain_nodes(const NodeNames& nodes, const MovePolicy& policy, const Callback& callback,
-                   bool keeps_logs = false, bool waits_for_resumes = true);
+                   bool keeps_logs = false);
   // Clears the drain marks and moves the nodes' accounts back. The policy's targets default to `nodes`.
   void undrain_nodes(const NodeNames& nodes, const MovePolicy& policy, const Callback& callback);
   // Moves connections off `nodes`, and leaves the directory unchanged.

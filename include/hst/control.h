@@ -24,8 +24,6 @@ struct DrainRequest {
   // The drain starts when the node has a drain mark, so that it also knows the marks of the same command. A
   // node with a mark is drained only when other nodes hold all its logs.
   bool awaits_drain_mark = false;
-  // Whether a timed-out session that can still resume extends the timeout. Otherwise it is listed as unmoved.
-  bool waits_for_resumes = true;
 };
 
 // Moves connections to another gateway. If this node is the only target, they count as moved.

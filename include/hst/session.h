@@ -26,14 +26,6 @@ enum class WriteStatus : std::uint8_t {
   kRejected,  // The stream has ended, so they are undelivered.
 };
 
-struct SessionEnd {
-  CloseCause cause = CloseCause::kCompleted;  // kHandedOff if the session continues on `successor`.
-  std::string successor;
-  // How many of the last accepted bytes the client has not acknowledged. It is empty after a handoff, and if
-  // the node stops before the connection has closed.
-  std::optional<std::uint64_t> unsaved_size = std::nullopt;
-};
-
 // Each node that owns the connection has an object of its own, which the Application creates or restores.
 // That happens before the vote, so the constructor must have no external effect and must not call the
 // non-virtual functions below.
@@ -67,8 +59,8 @@ class Session {
   virtual void handle_mailbox_entry(const MailboxEntry& entry) { write(entry.data); }
   // Returns written bytes that no node will send. The default logs an error.
   virtual void handle_undelivered_output(ByteView output);
-  // The last call on an activated session: it has moved, or its connection has ended. If no node continues
-  // the session, the call waits until this node owns the account.
+  // The last call on an activated object. With accounts, the call with `end.is_final` has the account: if
+  // that is elsewhere, or this object is gone, its owner restores the session from the log for that call.
   virtual void handle_deactivation(const SessionEnd& /*end*/) {}
   // Returns what Application::restore_session() needs, in the format of ApplicationProtocol::state_version.
   virtual Bytes save_state() const = 0;

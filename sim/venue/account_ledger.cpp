@@ -8,25 +8,38 @@ namespace {
 
 class WholeStateAccount : public Account, public AccountLedger {
  public:
-  Bytes save_state() const override { return encode_state(order_counts); }
+  Bytes save_state() const override { return encode_state(order_counts, end_counts); }
+  void handle_session_end(ConnectionId connection, const SessionEnd&) override {
+    add_end(connection, /*is_deactivation=*/false);
+  }
 };
 
 class IncrementalLedgerAccount : public IncrementalAccount, public AccountLedger {
  public:
-  Bytes save_state() const override { return encode_state(order_counts); }
+  Bytes save_state() const override { return encode_state(order_counts, end_counts); }
+  void handle_session_end(ConnectionId connection, const SessionEnd&) override {
+    add_end(connection, /*is_deactivation=*/false);
+  }
   void add_order(std::uint64_t terminal_index) override {
     AccountLedger::add_order(terminal_index);
     record_change(encode_state(terminal_index));
   }
+  void add_end(ConnectionId connection, bool is_deactivation) override {
+    AccountLedger::add_end(connection, is_deactivation);
+    record_change(encode_state(connection, is_deactivation));
+  }
   void apply_change(ByteView change, std::uint32_t /*state_version*/) override {
-    AccountLedger::add_order(StateReader(change).read_field<std::uint64_t>());
+    StateReader reader(change);
+    const auto value = reader.read_field<std::uint64_t>();
+    if (reader.is_at_end()) return AccountLedger::add_order(value);
+    AccountLedger::add_end(ConnectionId{value}, reader.read_field<bool>());
   }
 };
 
 template <typename AccountType>
 std::unique_ptr<Account> restore_ledger(std::optional<ByteView> state) {
   auto account = std::make_unique<AccountType>();
-  if (state) decode_state(*state, account->order_counts);
+  if (state) decode_state(*state, account->order_counts, account->end_counts);
   return account;
 }
 
@@ -45,6 +58,11 @@ void verify_feed_order(VenueHistory& history, const std::string& account, std::u
 std::uint64_t AccountLedger::get_order_count(std::uint64_t terminal_index) const {
   const auto entry = order_counts.find(terminal_index);
   return entry == order_counts.end() ? 0 : entry->second;
+}
+
+std::uint64_t AccountLedger::get_end_count(ConnectionId connection, bool is_deactivation) const {
+  const auto entry = end_counts.find({connection, is_deactivation});
+  return entry == end_counts.end() ? 0 : entry->second;
 }
 
 std::uint64_t AccountLedger::get_total_count() const {

@@ -14,10 +14,17 @@ class AccountLedger {
 
   virtual ~AccountLedger() = default;
   virtual void add_order(std::uint64_t terminal_index) { ++order_counts[terminal_index]; }
+  // Counts a call of Session::handle_deactivation() with a final end, or else of
+  // Account::handle_session_end().
+  virtual void add_end(ConnectionId connection, bool is_deactivation) {
+    ++end_counts[{connection, is_deactivation}];
+  }
+  std::uint64_t get_end_count(ConnectionId connection, bool is_deactivation) const;
   std::uint64_t get_order_count(std::uint64_t terminal_index) const;
   std::uint64_t get_total_count() const;
 
   OrderCounts order_counts;
+  std::map<std::pair<ConnectionId, bool>, std::uint64_t> end_counts;
 };
 
 // The result is also an AccountLedger and a MessageLedger. Half of the names get an IncrementalAccount.

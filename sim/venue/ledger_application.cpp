@@ -86,6 +86,18 @@ class LedgerSession final : public Base {
               to_string(end.cause));
     record_->end_time = scheduler_.get_time();
     record_->end_cause = end.cause;
+    if (!end.is_final) return;
+    ++history_.coverage[fmt::format("venue final deactivation {}: {}",
+                                    this->get_id() == SessionId{} ? "from the log" : "in place",
+                                    to_string(end.cause))];
+    if (!history_.has_accounts) {
+      return verify_condition(end.cause != CloseCause::kTimedOut ||
+                                  history_.timed_out_connections.insert(record_->connection).second,
+                              "a second timeout", "session end");
+    }
+    verify_condition(this->has_account_state(), "a final end without its account", "session end");
+    dynamic_cast<AccountLedger&>(this->template get_account_state<Account>())
+        .add_end(record_->connection, /*is_deactivation=*/true);
   }
 
   Bytes save_state() const override {
@@ -102,6 +114,8 @@ class LedgerSession final : public Base {
   std::uint64_t add_account_order() {
     auto& account = this->template get_account_state<Account>();
     auto& account_ledger = dynamic_cast<AccountLedger&>(account);
+    verify_condition(account_ledger.get_end_count(record_->connection, /*is_deactivation=*/false) == 0,
+                     "an order after its end", "session end");
     account_ledger.add_order(terminal_.index);
     verify_condition(account_ledger.get_order_count(terminal_.index) == ledger_.order_count,
                      "an account with another number of its orders", "P7");

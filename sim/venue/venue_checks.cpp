@@ -42,4 +42,25 @@ void verify_accounts(Simulation& simulation, const VenueHistory& history) {
   }
 }
 
+void verify_session_ends(Simulation& simulation, const VenueHistory& history) {
+  for (const TerminalHistory& terminal : history.terminals) {
+    if (terminal.fed_count == 0) continue;
+    const AccountLedger* ledger = nullptr;
+    const auto has_end = [&] {
+      const std::vector<const Account*> accounts = find_accounts(simulation, terminal.account);
+      ledger = accounts.size() == 1 ? dynamic_cast<const AccountLedger*>(accounts.front()) : nullptr;
+      return ledger != nullptr && ledger->get_end_count(terminal.id, /*is_deactivation=*/false) > 0;
+    };
+    SIM_REQUIRE(simulation.run_until(has_end, 60s), "session end: {} lacks that of terminal {} after 60 s",
+                terminal.account, terminal.index);
+    SIM_REQUIRE(
+        !terminal.failover_timeout || ledger->get_end_count(terminal.id, /*is_deactivation=*/true) > 0,
+        "session end: the resumable session of terminal {} had no final deactivation", terminal.index);
+    for (const auto& [handler, call_count] : ledger->end_counts) {
+      SIM_REQUIRE(call_count == 1, "session end: ID {:x}: {} includes {} calls of one handler",
+                  handler.first.get_value(), terminal.account, call_count);
+    }
+  }
+}
+
 }  // namespace hst::sim

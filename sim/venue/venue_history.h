@@ -78,6 +78,7 @@ struct VenueHistory {
   bool has_lost_admission_nodes = false;  // All of them, for good.
   std::deque<TerminalHistory> terminals;
   std::deque<SessionHistory> sessions;
+  std::set<ConnectionId> timed_out_connections;  // By their final deactivations.
   // For each node, since when the operator has known that it does not drain; kNever if it may.
   std::vector<TimePoint> undrain_times;
   std::set<HostIndex> self_draining_nodes;

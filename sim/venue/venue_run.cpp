@@ -288,6 +288,7 @@ class VenueRun {
     if (has_accounts_) verify_accounts(simulation_, history_);
     if (is_replicated_) abandon_sessions(simulation_, venue_, history_);
     if (history_.has_messages) verify_messages(simulation_, history_);
+    if (has_accounts_) verify_session_ends(simulation_, history_);
     venue_.stop_feed();
     simulation_.run_to_completion();
   }

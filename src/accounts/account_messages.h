@@ -108,8 +108,15 @@ struct BootstrapReply {
 struct ReleaseRequest {
   static constexpr std::uint8_t kType = 11;
   std::string account;
-  bool is_urgent = false;  // As in AccountStore::request_release().
-  HST_WIRE_FIELDS(account, is_urgent)
+  HST_WIRE_FIELDS(account)
+};
+
+// The data of a SessionEndMessage.
+struct SessionEndFrame {
+  static constexpr std::uint8_t kType = 12;
+  std::string account;
+  Bytes data;
+  HST_WIRE_FIELDS(account, data)
 };
 
 // Asks which node owns the account. A member of a silent owner's log takes it.
@@ -139,7 +146,7 @@ struct MessageFrame {
 
 using AccountMessageBody =
     std::variant<ClaimInvitation, Claim, ClaimReply, Grant, ActivationQuery, ActivationReply, RetireRequest,
-                 RetireReply, BootstrapQuery, BootstrapReply, ReleaseRequest, LocationQuery, LocationReply,
-                 MessageFrame>;
+                 RetireReply, BootstrapQuery, BootstrapReply, ReleaseRequest, SessionEndFrame, LocationQuery,
+                 LocationReply, MessageFrame>;
 
 }  // namespace hst::replication

@@ -38,8 +38,8 @@ bool AccountService::probe_node(const std::string& node_name) {
   return !context_.peers.is_silent(peer) && peer.get_health().state == LogNodeState::kServing;
 }
 
-void AccountService::request_release(const std::string& account, const std::string& owner, bool is_urgent) {
-  context_.send_message(owner, ReleaseRequest{account, is_urgent});
+void AccountService::request_release(const std::string& account, const std::string& owner) {
+  context_.send_message(owner, ReleaseRequest{account});
 }
 
 void AccountService::offer_account(const std::string& account, const std::string& target) {
@@ -61,9 +61,11 @@ void AccountService::handle_message(const std::string& sender_name, ByteView mes
             holder_.handle_claim(sender_name, claim);
           },
           [&](const ReleaseRequest& request) {
-            context_.events.push_back({request.account, AccountRequested{.claimant = sender_name,
-                                                                         .has_unmovable_sessions = true,
-                                                                         .is_urgent = request.is_urgent}});
+            context_.events.push_back(
+                {request.account, AccountRequested{.claimant = sender_name, .has_unmovable_sessions = true}});
+          },
+          [&](SessionEndFrame& frame) {
+            context_.events.push_back({frame.account, SessionEndMessage{sender_name, std::move(frame.data)}});
           },
           [&](const ClaimReply& reply) { claimant_.handle_reply(sender_name, reply); },
           [&](Grant& grant) {

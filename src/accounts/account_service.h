@@ -29,7 +29,10 @@ class AccountService final : public AccountStore {
     claimant_.start_search(account, std::move(claim));
   }
   void cancel_claim(const std::string& account) override { claimant_.stop_search(account); }
-  void request_release(const std::string& account, const std::string& owner, bool is_urgent) override;
+  void request_release(const std::string& account, const std::string& owner) override;
+  void send_session_end_message(const std::string& account, const SessionEndMessage& message) override {
+    context_.send_message(message.node_name, SessionEndFrame{account, message.data});
+  }
   std::optional<std::uint64_t> find_end_position(Epoch account_epoch) const override {
     return owner_.find_end_position(account_epoch);
   }

@@ -362,11 +362,10 @@ void ClusterController::run_after_change(
 }
 
 void ClusterController::drain_nodes(const NodeNames& nodes, const MovePolicy& policy,
-                                    const Callback& callback, bool keeps_logs, bool waits_for_resumes) {
+                                    const Callback& callback, bool keeps_logs) {
   check_nodes(nodes);
   check_nodes(policy.targets, NodeRole::kGateway);
-  const DrainRequest request{
-      .policy = policy, .awaits_drain_mark = true, .waits_for_resumes = waits_for_resumes};
+  const DrainRequest request{.policy = policy, .awaits_drain_mark = true};
   // A node with a keep-logs mark is drained without a copy, so it must lose that mark before the request.
   DirectoryChange removals;
   for (const std::string& name : nodes) {

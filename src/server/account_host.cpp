@@ -13,13 +13,9 @@ namespace hst {
 namespace server {
 namespace {
 
-// Of the sessions that are not on this node, an account keeps this many final ones, and as many others.
+// Of the sessions that are not open, an account keeps this many final ones, and as many others.
 constexpr std::size_t kMaxAbsentSessionCount = 256;
-// Beyond those it keeps the ones that may still return, up to this count, which bounds the state's size.
-constexpr std::size_t kMaxReturningSessionCount = 16384;
-// In liveness timeouts. By default, a client gives up a resume after three.
-constexpr int kReturnTimeoutFactor = 10;
-// The offset of a connection that was ended while it was unlisted. The application never sees such an entry.
+// The offset of a connection that was unlisted after its logon. The application never sees such an entry.
 constexpr StreamOffset kUnknownInputOffset{UINT64_MAX};
 // A checkpoint also repeats the account's name, so a small state has one only after several changes.
 constexpr std::size_t kMinAccountChangesSize = 512;
@@ -30,6 +26,7 @@ enum class AccountItem : std::uint8_t {
   kApplicationChange,
   kSession,
   kMailbox,
+  kSessionStage,
   kMessages = 8,
   // The following items replace all earlier ones but kMessages, like those of a checkpoint.
   kRestart,
@@ -40,14 +37,13 @@ void write_session_item(Bytes& output, const SessionProgress& progress) {
                                    progress.is_final);
 }
 
-// Marks a session that cannot return. The session's own item must follow, because an earlier release refuses
-// an unknown item type, and keeps the last item of each connection.
-void write_departure_item(Bytes& output, ConnectionId connection) {
-  write_session_item(output, {connection, kUnknownInputOffset});
+// It follows an item of that session.
+void write_stage_item(Bytes& output, ConnectionId connection, SessionStage stage) {
+  StateWriter(output).write_fields(AccountItem::kSessionStage, connection, stage);
 }
 
-bool is_departure_item(const SessionProgress& progress) {
-  return progress.input_offset == kUnknownInputOffset && !progress.is_final;
+bool awaits_end(SessionStage stage) {
+  return stage == SessionStage::kOpen || stage == SessionStage::kDeactivated;
 }
 
 // The views refer to the AccountAcquired.
@@ -55,6 +51,7 @@ struct DecodedAccount {
   std::optional<ByteView> application_state;
   std::vector<ByteView> application_changes;
   std::vector<SessionProgress> sessions;
+  std::map<ConnectionId, SessionStage> session_stages;
   std::vector<ByteView> mailbox_changes;
   std::vector<ByteView> message_records;
 };
@@ -69,6 +66,8 @@ void read_account_items(ByteView input, DecodedAccount& decoded) {
     } else if (item == AccountItem::kSession) {
       SessionProgress& progress = decoded.sessions.emplace_back();
       reader.read_fields(progress.connection, progress.input_offset, progress.is_final);
+    } else if (item == AccountItem::kSessionStage) {
+      reader.read_fields(decoded.session_stages[reader.read_field<ConnectionId>()]);
     } else if (item == AccountItem::kMailbox) {
       decoded.mailbox_changes.push_back(reader.read_field<ByteView>());
     } else if (item == AccountItem::kMessages) {
@@ -108,12 +107,9 @@ void AccountHost::restore_account(const AccountAcquired& acquired) {
   }
   std::unique_ptr<Account> account =
       make_account(context_.application, name_, decoded, acquired.state_version);
-  bool has_departed = false;
-  for (const SessionProgress& progress : decoded.sessions) {
-    sessions_[progress.connection] = {progress, ++sequence_number_,
-                                      has_departed ? TimePoint::min() : compute_return_deadline()};
-    has_departed = is_departure_item(progress);
-  }
+  for (const SessionProgress& progress : decoded.sessions)
+    sessions_[progress.connection] = {progress, ++sequence_number_};
+  for (const auto& [connection, stage] : decoded.session_stages) sessions_.at(connection).stage = stage;
   restore_mailbox(decoded.mailbox_changes);
   if (!decoded.message_records.empty())
     message_host_ = std::make_unique<MessageHost>(context_, *this, decoded.message_records);
@@ -136,27 +132,6 @@ void AccountHost::replace_account() {
   sessions_ = std::move(sessions);
   change_.clear();
   activate_account(make_account(context_.application, name_, {.application_state = state}, state_version_));
-}
-
-void AccountHost::set_rollback_enabled(bool is_enabled) {
-  if (!is_enabled) return recorded_state_.reset();
-  if (recorded_state_) return;
-  recorded_state_ = std::make_unique<AccountAcquired>(AccountAcquired{epoch_, state_version_});
-  is_changed_ = needs_checkpoint_ = true;
-}
-
-bool AccountHost::try_roll_back() {
-  if (!recorded_state_) return false;
-  destroy_account();
-  const std::map<ConnectionId, SessionEntry> previous_sessions = std::exchange(sessions_, {});
-  change_.clear();
-  changes_size_ = 0;
-  restore_account(*recorded_state_);
-  for (auto& [connection, entry] : sessions_) {
-    if (const auto previous = previous_sessions.find(connection); previous != previous_sessions.end())
-      entry.return_deadline = previous->second.return_deadline;
-  }
-  return true;
 }
 
 void AccountHost::restore_mailbox(std::span<const ByteView> changes) {
@@ -204,56 +179,48 @@ void AccountHost::destroy_account() {
     context_.accounts.get_change_watcher().report_void_changes(std::move(callback));
 }
 
-bool AccountHost::add_session(const SessionHost& session) {
-  const auto entry = sessions_.find(session.connection_id);
-  if (entry != sessions_.end()) {
-    const SessionProgress progress = entry->second.progress;
-    if (progress.is_final) return false;
-    // A later item cancels a departure item.
-    if (!may_return(session.connection_id)) update_session(progress);
-    entry->second.return_deadline = kNever;
-    return true;
-  }
-  // Only a count from the logon on is exact.
-  if (session.state.logon) {
-    update_session({session.connection_id});
-    return true;
-  }
-  // An unlisted session is older than the application's accounts, unless its entry was removed. Each removal
-  // leaves at least this many.
-  return sessions_.size() < kMaxAbsentSessionCount;
+bool AccountHost::accepts_session(const SessionHost& session) const {
+  if (const auto entry = sessions_.find(session.connection_id); entry != sessions_.end())
+    return !entry->second.progress.is_final && entry->second.stage <= SessionStage::kOpen;
+  // Otherwise it is older than the application's accounts, unless its entry was removed. Each removal leaves
+  // at least this many.
+  return session.state.logon || sessions_.size() < kMaxAbsentSessionCount;
 }
 
-void AccountHost::handle_session_end(ConnectionId connection, CloseCause cause) {
-  const bool is_closed = cause == CloseCause::kCompleted || cause == CloseCause::kClosedLocally ||
-                         cause == CloseCause::kClosedByPeer;
-  if (is_closed && mailbox_) mailbox_->detach_connection(connection);
+SessionStage AccountHost::get_session_stage(ConnectionId connection) const {
   const auto entry = sessions_.find(connection);
-  if (entry == sessions_.end() || !may_return(connection)) return;
-  if (is_closed) {
-    write_departure_item(change_, connection);
-    update_session(SessionProgress{entry->second.progress});
-    context_.accounts.queue_record(name_);
-    entry->second.return_deadline = TimePoint::min();
-    return;
-  }
-  const bool has_returned = std::ranges::any_of(
-      context_.sessions.find_hosts(name_),
-      [&](const SessionHost* host) { return host->connection_id == connection && host->is_owned(); });
-  if (!has_returned) entry->second.return_deadline = compute_return_deadline();
+  return entry == sessions_.end() ? SessionStage::kNew : entry->second.stage;
 }
 
-bool AccountHost::may_return(ConnectionId connection) const {
-  const SessionEntry& entry = sessions_.at(connection);
-  return !entry.progress.is_final && context_.get_time() < entry.return_deadline;
+void AccountHost::set_session_stage(ConnectionId connection, SessionStage stage) {
+  SessionEntry& entry = sessions_.at(connection);
+  update_session(entry.progress);
+  write_stage_item(change_, connection, entry.stage = stage);
 }
 
-TimePoint AccountHost::compute_return_deadline() const {
-  return context_.get_time() + kReturnTimeoutFactor * context_.endpoint_config.liveness_timeout;
+void AccountHost::record_only_stage(ConnectionId connection, SessionStage stage) {
+  Bytes change;
+  write_stage_item(change, connection, stage);
+  context_.replicated_log->get_account_store().record_state(epoch_,
+                                                            {.version = state_version_, .data = change});
+}
+
+void AccountHost::apply_session_end(ConnectionId connection, const SessionEnd& end) {
+  if (!awaits_end(get_session_stage(connection))) return;
+  set_session_stage(connection, SessionStage::kEnded);
+  if (mailbox_) mailbox_->detach_connection(connection);
+  mark_changed();
+  account_->handle_session_end(connection, end);
+}
+
+void AccountHost::watch_commit(Account::OutcomeCallback callback) {
+  context_.replicated_log->get_account_store().record_state(epoch_, {.version = state_version_});
+  context_.accounts.get_change_watcher().watch_changes(epoch_, std::move(callback));
 }
 
 void AccountHost::update_session(const SessionProgress& progress) {
-  sessions_[progress.connection] = {progress, ++sequence_number_};
+  SessionEntry& entry = sessions_[progress.connection];
+  entry = {progress, ++sequence_number_, entry.stage};
   write_session_item(change_, progress);
 }
 
@@ -261,11 +228,19 @@ void AccountHost::update_session(const SessionProgress& progress) {
 void AccountHost::start_turn(const SessionHost& session) {
   if (has_unrecorded_changes()) record_changes();
   running_session_ = &session;
+  const ConnectionId connection = session.connection_id;
+  if (get_session_stage(connection) != SessionStage::kNew) return;
+  // Only a count from the logon on is exact.
+  if (!sessions_.contains(connection))
+    update_session({connection, session.state.logon ? StreamOffset{} : kUnknownInputOffset});
+  set_session_stage(connection, SessionStage::kOpen);
 }
 
 void AccountHost::record_turn(const SessionHost& session, std::size_t input_size) {
   running_session_ = nullptr;
-  if (const auto entry = sessions_.find(session.connection_id); input_size > 0 && entry != sessions_.end())
+  if (const auto entry = sessions_.find(session.connection_id);
+      input_size > 0 && entry != sessions_.end() &&
+      entry->second.progress.input_offset != kUnknownInputOffset)
     update_session({session.connection_id, entry->second.progress.input_offset + input_size});
   record_changes();
   context_.replicated_log->get_account_store().bind_connection(epoch_, session.connection_id, session.epoch);
@@ -337,8 +312,6 @@ void AccountHost::submit_change(MessageHost::RecordKind kind) {
   const bool is_checkpoint = kind == MessageHost::RecordKind::kAll;
   context_.replicated_log->get_account_store().record_state(epoch_, {is_checkpoint, state_version_, change_});
   if (message_host_) message_host_->handle_record();
-  if (recorded_state_ && is_checkpoint) *recorded_state_ = {epoch_, state_version_, change_};
-  if (recorded_state_ && !is_checkpoint) recorded_state_->changes.push_back(change_);
   change_.clear();
   if (change_.capacity() > kMinAccountChangesSize) change_.shrink_to_fit();
 }
@@ -348,28 +321,22 @@ Bytes AccountHost::encode_checkpoint() {
   if (mailbox_) StateWriter(checkpoint).write_fields(AccountItem::kMailbox, mailbox_->encode_checkpoint());
   remove_old_sessions();
   for (const SessionProgress& progress : list_entries()) {
-    if (!progress.is_final && !may_return(progress.connection))
-      write_departure_item(checkpoint, progress.connection);
     write_session_item(checkpoint, progress);
+    write_stage_item(checkpoint, progress.connection, get_session_stage(progress.connection));
   }
   return checkpoint;
 }
 
 void AccountHost::remove_old_sessions() {
   if (sessions_.size() <= kMaxAbsentSessionCount) return;
-  std::set<ConnectionId> present_connections;
-  for (const SessionHost* session : context_.sessions.find_hosts(name_))
-    present_connections.insert(session->connection_id);
   // Of the entries that are not final, that are, and that have no offset. None displaces another kind.
   std::array<std::size_t, 3> counts{};
   const std::vector<SessionProgress> sessions = list_entries();
   for (const SessionProgress& progress : std::views::reverse(sessions)) {
-    if (present_connections.contains(progress.connection)) continue;
+    if (awaits_end(get_session_stage(progress.connection))) continue;
     const std::size_t kind_index =
         progress.input_offset == kUnknownInputOffset ? 2 : (progress.is_final ? 1 : 0);
-    if (++counts[kind_index] >
-        (may_return(progress.connection) ? kMaxReturningSessionCount : kMaxAbsentSessionCount))
-      sessions_.erase(progress.connection);
+    if (++counts[kind_index] > kMaxAbsentSessionCount) sessions_.erase(progress.connection);
   }
 }
 

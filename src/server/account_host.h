@@ -10,6 +10,14 @@
 
 namespace hst::server {
 
+// Which of a session's handlers the account's state includes. The values are stored.
+enum class SessionStage : std::uint8_t {
+  kNew,          // No turn has committed, so no handler is due.
+  kOpen,         // Its entry stays until its end.
+  kDeactivated,  // Only Account::handle_session_end() is due.
+  kEnded,
+};
+
 // An account that this node owns: the Server's side of its Account, and the records of its state.
 class AccountHost {
  public:
@@ -27,16 +35,18 @@ class AccountHost {
   // Deactivates the Account, and activates a new object with its state. Call record_changes() first. Throws
   // as restore_account() does.
   void replace_account();
-  // While it is enabled, this object keeps a copy of what it records, starting with a checkpoint at the next
-  // record_changes().
-  void set_rollback_enabled(bool is_enabled);
-  // Replaces the Account by one with the recorded state, without waiting for the log. Returns false if there
-  // is no copy. Throws as restore_account() does.
-  bool try_roll_back();
   void destroy_account();
-  // Returns false if the session has been ended, or may have been removed from the list.
-  bool add_session(const SessionHost& session);
-  void handle_session_end(ConnectionId connection, CloseCause cause);
+  // False if the session has been ended, or may have been removed from the list.
+  bool accepts_session(const SessionHost& session) const;
+  SessionStage get_session_stage(ConnectionId connection) const;
+  // Requires that the session is listed.
+  void set_session_stage(ConnectionId connection, SessionStage stage);
+  // Records that stage without the unrecorded changes. The account must then be reloaded.
+  void record_only_stage(ConnectionId connection, SessionStage stage);
+  // Calls Account::handle_session_end() if that is due.
+  void apply_session_end(ConnectionId connection, const SessionEnd& end);
+  // Reports the outcome of a new, empty record. Its commit proves that this node had the latest state.
+  void watch_commit(Account::OutcomeCallback callback);
   // Until record_turn(), which records the changes, none needs to be queued.
   void start_turn(const SessionHost& session);
   // Both throw if Account::save_state() does, and then record nothing.
@@ -78,8 +88,7 @@ class AccountHost {
   struct SessionEntry {
     SessionProgress progress;
     std::uint64_t sequence_number = 0;  // Of its last update.
-    // Until then it may still arrive by a handoff or a resume. kNever while it is on this node.
-    TimePoint return_deadline = kNever;
+    SessionStage stage = SessionStage::kNew;
   };
 
   void restore_mailbox(std::span<const ByteView> changes);
@@ -88,8 +97,6 @@ class AccountHost {
   void submit_change(MessageHost::RecordKind kind);
   std::vector<SessionProgress> list_entries() const;
   void update_session(const SessionProgress& progress);
-  TimePoint compute_return_deadline() const;
-  bool may_return(ConnectionId connection) const;
   void remove_old_sessions();
   Bytes encode_checkpoint();
 
@@ -104,7 +111,6 @@ class AccountHost {
   std::uint32_t state_version_ = 0;
   std::uint64_t sequence_number_ = 0;
   Bytes change_;
-  std::unique_ptr<AccountAcquired> recorded_state_;          // See set_rollback_enabled().
   std::vector<Account::OutcomeCallback> outcome_callbacks_;  // For the changes that are not recorded yet.
   std::size_t checkpoint_size_ = 0;
   std::size_t changes_size_ = 0;  // Since the checkpoint.

@@ -4,7 +4,7 @@
 #include <ranges>
 
 #include "server/drainer.h"
-#include "server/ended_sessions.h"
+#include "server/session_end_router.h"
 #include "server/session_runner.h"
 #include "support/errors.h"
 #include "support/exceptions.h"
@@ -40,7 +40,7 @@ bool has_due_output(const SessionHost& session, TimePoint now) {
 }
 
 bool needs_account(const SessionHost& session) {
-  return session.is_owned() && session.session &&
+  return session.is_owned() && session.has_live_session() &&
          (!session.state.close_reason || (session.state.has_pending_replies && session.state.needs_writable));
 }
 
@@ -97,12 +97,8 @@ std::size_t AccountKeeper::get_count() const {
   return accounts_.size() - static_cast<std::size_t>(std::distance(accounts_.begin(), first_account.base()));
 }
 
-bool AccountKeeper::has_ended_sessions() const {
-  return has_accounts_ && !context_.ended_sessions.is_empty();
-}
-
 bool AccountKeeper::can_move_accounts() const {
-  return (!accounts_.empty() || has_ended_sessions()) && context_.can_commit() && find_target({}) != nullptr;
+  return !accounts_.empty() && context_.can_commit() && find_target({}) != nullptr;
 }
 
 bool AccountKeeper::defers_convergence(std::string_view account) const {
@@ -175,14 +171,14 @@ void AccountKeeper::handle_offer(const SessionHost& session, const HandoffOffere
 }
 
 void AccountKeeper::handle_validation(const SessionHost& session) {
-  if (has_accounts_ && session.session) arrivals_.emplace(session.state.account, session.handle);
+  if (has_accounts_ && session.has_live_session()) arrivals_.emplace(session.state.account, session.handle);
 }
 
 void AccountKeeper::handle_activation(SessionHost& session) {
   if (!has_accounts_) return;
   const auto origin = origins_.extract(session.handle);
   arrivals_.erase({session.state.account, session.handle});
-  if (!session.session) return;
+  if (!session.has_live_session()) return;
   session.flags.awaits_account = true;
   const auto entry = accounts_.find(session.state.account);
   if (entry == accounts_.end())
@@ -198,7 +194,13 @@ void AccountKeeper::attach_session(SessionHost& session, AccountHost& host) {
   if (host.find_account() == nullptr)
     return runner_.request_close(session,
                                  {ReasonCode::kInvalidState, "the account's state cannot be restored"});
-  if (!host.add_session(session)) return close_ended_session(session);
+  if (!host.accepts_session(session)) {
+    // A client that lacks only the last acknowledgement of a completed session gets that.
+    if (host.get_session_stage(session.connection_id) < SessionStage::kDeactivated ||
+        !session.state.is_finished)
+      return close_ended_session(session);
+    return runner_.deactivate_session(session);
+  }
   // Otherwise its convergence would undo a deliberate move of the account.
   const SessionHost* partner = context_.sessions.find_first_host(host.get_name());
   session.state.is_pinned |= partner->account == &host && partner->state.is_pinned;
@@ -229,13 +231,13 @@ void AccountKeeper::close_ended_session(SessionHost& session) {
 }
 
 void AccountKeeper::handle_attempt(const SessionHost& session, const std::string& target_name) {
-  if (!has_accounts_ || !session.session) return;
+  if (!has_accounts_ || !session.has_live_session()) return;
   attempt_targets_[session.handle] = target_name;
   if (session.account != nullptr) store_->offer_account(session.state.account, target_name);
 }
 
 void AccountKeeper::handle_freeze(const SessionHost& session) {
-  if (!has_accounts_ || !session.session) return;
+  if (!has_accounts_ || !session.has_live_session()) return;
   const auto entry = accounts_.find(session.state.account);
   if (entry == accounts_.end()) return update_claim(session.state.account, {});
   release_account(entry, entry->second.next_owner = attempt_targets_.at(session.handle), /*is_idle=*/false);
@@ -276,8 +278,8 @@ void AccountKeeper::update_demand(const std::string& account) {
 
 // The account may have left with a frozen session, and a session with an attempt is about to follow it.
 void AccountKeeper::update_claim(const std::string& account, const Origin& origin) {
-  bool is_needed = context_.ended_sessions.needs_account(account);
-  bool may_start = is_needed;
+  bool is_needed = false;
+  bool may_start = false;
   for (const SessionHost* session : context_.sessions.find_hosts(account)) {
     if (!needs_account(*session)) continue;
     if (session->phase == SessionPhase::kFrozen) {
@@ -289,7 +291,7 @@ void AccountKeeper::update_claim(const std::string& account, const Origin& origi
   }
   if (!is_needed) {
     if (claimed_accounts_.erase(account) > 0) store_->cancel_claim(account);
-  } else if (may_start && claimed_accounts_.try_emplace(account).second) {
+  } else if (may_start && claimed_accounts_.insert(account).second) {
     store_->claim_account(account, make_claim(account, origin));
   }
 }
@@ -329,9 +331,7 @@ void AccountKeeper::handle_event(const std::string& account, const AccountAcquir
   const auto entry = accounts_.try_emplace(account).first;
   entry->second.host = std::make_unique<AccountHost>(context_, account, acquired.epoch);
   AccountHost& host = *entry->second.host;
-  const auto claim = claimed_accounts_.extract(account);
-  const bool will_return = claim && !claim.mapped().empty();
-  if (will_return) entry->second.next_owner = claim.mapped();
+  claimed_accounts_.erase(account);
   entry->second.acquisition_time = context_.get_time();
   queue_check(entry, get_idle_timeout());
   if (!has_accounts_ || is_stopped_ || AccountStore::is_partition_name(account)) return;
@@ -342,10 +342,10 @@ void AccountKeeper::handle_event(const std::string& account, const AccountAcquir
     host.destroy_account();
   }
   for (SessionHost* session : context_.sessions.find_hosts(account)) {
-    if (!session->is_owned() || !session->session) continue;
+    if (!session->is_owned() || !session->has_live_session()) continue;
     attach_session(*session, host);
     // A session on its way to the former owner would take the account back, past those that follow it here.
-    if (keeps_sessions() && !will_return && session->phase == SessionPhase::kActive)
+    if (keeps_sessions() && session->phase == SessionPhase::kActive)
       scheduler_.cancel_request(session->handle, MoveCause::kAccount);
     if (const auto target = attempt_targets_.find(session->handle); target != attempt_targets_.end()) {
       if (session->phase == SessionPhase::kFrozen) entry->second.next_owner = target->second;
@@ -353,7 +353,6 @@ void AccountKeeper::handle_event(const std::string& account, const AccountAcquir
     }
     runner_.queue_runnable(*session);
   }
-  context_.ended_sessions.handle_acquisition(account);
 }
 
 void AccountKeeper::handle_event(const std::string& account, const AccountLost&) {
@@ -363,9 +362,8 @@ void AccountKeeper::handle_event(const std::string& account, const AccountLost&)
 void AccountKeeper::handle_event(const std::string& account, const AccountRequested& request) {
   const auto entry = accounts_.find(account);
   if (entry == accounts_.end()) return;
-  const bool is_release_due =
-      request.is_urgent || (request.has_unmovable_sessions &&
-                            context_.get_time() >= entry->second.acquisition_time + kMinOwnershipDuration);
+  const bool is_release_due = request.has_unmovable_sessions &&
+                              context_.get_time() >= entry->second.acquisition_time + kMinOwnershipDuration;
   const bool is_next_owner = entry->second.next_owner == request.claimant;
   if (is_release_due || is_next_owner || (request.keeps_sessions && !keeps_sessions()) ||
       !has_sessions(account)) {
@@ -387,18 +385,16 @@ void AccountKeeper::handle_event(const std::string& account, const AccountRefuse
     const auto failure = move_failure_times_.find(session->handle);
     return failure != move_failure_times_.end() && now >= failure->second + kReleaseRequestDelay;
   });
-  if (is_request_due || context_.ended_sessions.needs_account(account)) {
-    // A stopping node cannot wait for kMinOwnershipDuration, which each acquisition restarts.
-    const bool is_urgent = !is_request_due && drainer_.is_shutting_down();
-    store_->request_release(account, refusal.owner, is_urgent);
-    claimed_accounts_[account] = is_request_due ? "" : refusal.owner;
-    if (is_request_due) return;
-  }
+  if (is_request_due) return store_->request_release(account, refusal.owner);
   const bool is_owner_available = scheduler_.has_available_target(account, *plan);
   for (const SessionHost* session : sessions) {
     if (!is_owner_available) mark_unmovable(*session);
     if (!scheduler_.has_request(*session)) scheduler_.request_move(*session, plan, now);
   }
+}
+
+void AccountKeeper::handle_event(const std::string& account, const SessionEndMessage& message) {
+  context_.session_ends.handle_message(account, message);
 }
 
 bool AccountKeeper::try_record_changes(Accounts::iterator entry) try {
@@ -410,26 +406,9 @@ bool AccountKeeper::try_record_changes(Accounts::iterator entry) try {
   return false;
 }
 
-// A node that stops does not wait for a reload, so the handlers of its other sessions would lack the account.
-void AccountKeeper::prepare_final_handler(SessionHost& session) {
-  const std::string& account = session.state.account;
-  session.account->set_rollback_enabled(
-      context_.ended_sessions.has_sessions(account) ||
-      std::ranges::any_of(context_.sessions.find_hosts(account), [&](const SessionHost* other) {
-        return other != &session && other->is_activated() && !needs_account(*other);
-      }));
-  if (!try_record_changes(accounts_.find(account))) session.account = nullptr;
-}
-
-void AccountKeeper::discard_final_handler(SessionHost& session) {
-  try {
-    if (session.account->try_roll_back()) return;
-  } catch (...) {
-    log_error("cannot restore the account",
-              {{"account", session.state.account}, {"reason", describe_current_exception()}});
-  }
-  session.account = nullptr;
-  reload_account(session.state.account);
+AccountHost* AccountKeeper::prepare_host(std::string_view account) {
+  AccountHost* host = find_host(account);
+  return host != nullptr && try_record_changes(accounts_.find(account)) ? host : nullptr;
 }
 
 void AccountKeeper::reload_account(const std::string& account) {
@@ -490,9 +469,7 @@ void AccountKeeper::run_due_checks() {
     const ClusterNode* placement = context_.directory.find_gateway(account);
     const bool is_placed = keeps_sessions() && placement != nullptr && placement->name == context_.self.name;
     if (is_placed || has_sessions(account)) continue;
-    const ClusterNode* target =
-        context_.ended_sessions.has_sessions(account) ? nullptr : find_target(account);
-    if (target != nullptr) store_->offer_account(account, target->name);
+    if (const ClusterNode* target = find_target(account)) store_->offer_account(account, target->name);
     queue_check(entry, kAccountCheckInterval);
   }
   if (!checks_.empty()) check_timer_.set_deadline(checks_.begin()->first);

@@ -16,7 +16,6 @@ class HandoffScheduler;
 // - An account follows its first session that freezes for a handoff.
 // - A session without its account waits and claims it. If the owner has sessions too, it follows the account.
 // - If the session cannot follow, the account comes to it, and the other sessions follow.
-// - A session that has ended cannot follow, so the account comes for its last handlers, and then returns.
 // - An account without sessions returns to its placement.
 class AccountKeeper {
  public:
@@ -29,16 +28,15 @@ class AccountKeeper {
   }
   // Null unless is_owner(). Account::handle_activation() follows each null result, here or on another node.
   Account* find_account(std::string_view account);
-  // For a session that has left the SessionTable. Null unless this node has the account's state.
+  // Null unless this node has the account's state.
   AccountHost* find_host(std::string_view account) const;
-  // Whether this node has to claim the account before a handler can use it.
-  bool is_absent(std::string_view account) const {
-    return has_accounts_ && !is_stopped_ && !accounts_.contains(account);
-  }
-  // Whether an ended session may still need its account on this node.
-  bool has_ended_sessions() const;
+  // Like find_host(), after recording the account's changes, because a handler's exception discards the
+  // others.
+  AccountHost* prepare_host(std::string_view account);
+  bool serves_accounts() const { return has_accounts_ && !is_stopped_; }
+  bool is_stopped() const { return is_stopped_; }
   std::size_t get_count() const;
-  // Whether this node has or will need an account, and another gateway may take it.
+  // Whether this node has an account, and another gateway may take it.
   bool can_move_accounts() const;
   // Whether one of the account's sessions has recently failed to follow it to another node.
   bool defers_convergence(std::string_view account) const;
@@ -66,13 +64,9 @@ class AccountKeeper {
   void handle_freeze(const SessionHost& session);
   void handle_outcome(const SessionHost& session, const HandoffFinished& finished);
   void handle_close(const SessionHost& session);
-  // A session has started or ceased to need `account`, by its end or by its last handlers.
+  // A session has ceased to need `account`.
   void update_demand(const std::string& account);
 
-  // Before a handler of a session that has ended, and after its exception. Both require `session.account`,
-  // and reset it if the account is reloaded.
-  void prepare_final_handler(SessionHost& session);
-  void discard_final_handler(SessionHost& session);
   // Discards the account's unrecorded changes, by taking it from the log again.
   void reload_account(const std::string& account);
   // For AccountHost.
@@ -106,6 +100,7 @@ class AccountKeeper {
   void handle_event(const std::string& account, const AccountLost&);
   void handle_event(const std::string& account, const AccountRequested& request);
   void handle_event(const std::string& account, const AccountRefused& refusal);
+  void handle_event(const std::string& account, const SessionEndMessage& message);
   void attach_session(SessionHost& session, AccountHost& host);
   void mark_unmovable(const SessionHost& session);
   void detach_sessions(const std::string& account);
@@ -130,8 +125,7 @@ class AccountKeeper {
   ChangeWatcher change_watcher_{store_};
   Accounts accounts_;
   std::vector<std::string> changed_accounts_;
-  // With the owner to which the account returns, if only ended sessions have requested its release.
-  std::map<std::string, std::string> claimed_accounts_;
+  std::set<std::string> claimed_accounts_;
   std::map<ConnectionHandle, Origin> origins_;                   // From the offer until the activation.
   std::set<std::pair<std::string, ConnectionHandle>> arrivals_;  // From the validation until then.
   std::map<ConnectionHandle, std::string> attempt_targets_;

@@ -11,8 +11,8 @@
 namespace hst::server {
 
 class AccountKeeper;
-class EndedSessions;
 class MessageService;
+class SessionEndRouter;
 
 // What the components of one Server share. It outlives them.
 struct Context {
@@ -33,7 +33,7 @@ struct Context {
   std::mt19937_64& random_generator;
   ReplicatedLog* replicated_log;  // May be null.
   AccountKeeper& accounts;
-  EndedSessions& ended_sessions;
+  SessionEndRouter& session_ends;
   const std::unique_ptr<MessageService>& messages;  // Null without a replicated log.
 };
 

@@ -15,7 +15,7 @@ namespace hst {
 
 // Absent fields keep their defaults and unknown fields are ignored, so that versions can differ by a field.
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MovePolicy, targets, rate, duration, timeout, avoided_target)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainRequest, policy, awaits_drain_mark, waits_for_resumes)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DrainRequest, policy, awaits_drain_mark)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(MoveRequest, accounts, policy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(RebalanceRequest, is_dry_run, policy)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusRequest, account_prefix, account_limit, queried_log)

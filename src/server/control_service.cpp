@@ -7,7 +7,6 @@
 
 #include "server/account_keeper.h"
 #include "server/application_command.h"
-#include "server/ended_sessions.h"
 #include "server/session_queries.h"
 #include "support/command_line.h"
 #include "support/exceptions.h"
@@ -36,16 +35,6 @@ MoveProgress list_remaining_connections(const MoveProgress& progress, const Sess
     if (!host.is_owned() || remaining.unmoved_count++ >= MoveProgress::kMaxListSize) continue;
     const auto reason = reasons.try_emplace(host.connection_id, "it has not moved yet").first;
     remaining.unmoved.push_back({host.connection_id, host.state.account, reason->second});
-  }
-  return remaining;
-}
-
-MoveProgress list_resumable_sessions(const EndedSessions& sessions) {
-  MoveProgress remaining;
-  for (const SessionHost* host : sessions.list_resumable_hosts()) {
-    if (remaining.unmoved_count++ >= MoveProgress::kMaxListSize) continue;
-    remaining.unmoved.push_back({host->connection_id, host->state.account,
-                                 "it has timed out, and can resume until resume_timeout or a disconnect"});
   }
   return remaining;
 }
@@ -131,7 +120,7 @@ void ControlService::update_copy_state() {
     for (PendingDrain& drain : drains_) drain.copy_monitor.reset();
     return;
   }
-  if (is_copying_logs_ || (context_.is_log_drained() && !context_.accounts.has_ended_sessions())) return;
+  if (is_copying_logs_ || context_.is_log_drained()) return;
   is_copying_logs_ = true;
   report_drain_progress();
 }
@@ -161,8 +150,8 @@ void ControlService::close_connections(const Reason& reason) {
 }
 
 bool ControlService::is_drain_complete() const {
-  return context_.sessions.is_empty() && !context_.accounts.has_ended_sessions() &&
-         context_.endpoint.is_quiescent(channels_.size()) && context_.is_log_drained();
+  return context_.sessions.is_empty() && context_.endpoint.is_quiescent(channels_.size()) &&
+         context_.is_log_drained();
 }
 
 NodeState ControlService::get_node_state() const {
@@ -285,12 +274,6 @@ std::optional<ControlReply::Body> ControlService::poll_drain_result(PendingDrain
   }
   if (!drain.is_replaced && now < operation.get_plan().deadline) return std::nullopt;
   if (is_copying_logs_) {
-    // resume_timeout bounds this wait, during which the session's account stays.
-    if (context_.accounts.has_ended_sessions() && context_.ended_sessions.awaits_resume() &&
-        context_.can_commit()) {
-      if (drain.request.waits_for_resumes) return std::nullopt;
-      return list_resumable_sessions(context_.ended_sessions);
-    }
     if (!drain.copy_monitor) drain.copy_monitor.emplace(*context_.replicated_log);
     if (!drain.copy_monitor->poll_stall(now, drain.request.policy.timeout)) return std::nullopt;
     return RequestFailed{

@@ -1,7 +1,6 @@
 #include "server/event_router.h"
 
 #include "server/account_keeper.h"
-#include "server/ended_sessions.h"
 #include "server/session_log.h"
 #include "support/errors.h"
 #include "support/exceptions.h"
@@ -41,8 +40,11 @@ std::optional<Reason> EventRouter::validate_state(ConnectionHandle handle,
   DecodedState decoded = decode_session_state(activated, context.get_time());
   if (is_resume && context.directory.is_account_revoked(decoded.state.account))
     return Disconnector::get_revocation_reason();
-  if (!decoded.state.logon) {
-    host->session = restore_session(decoded, activated.state_version);
+  if (decoded.state.has_ended) {
+    host->session = make_ended_session({});
+    host->flags.is_deactivated = true;
+  } else if (!decoded.state.logon) {
+    host->session = restore_session(context.application, decoded, activated.state_version);
   } else if (is_gateway) {
     host->session = context.application.create_session(*decoded.state.logon);
     if (!host->session) throw_invalid_input("create_session() returned null");
@@ -126,30 +128,12 @@ void EventRouter::record_resume(const SessionHost& host, const HandoffOffered& o
                                 .freeze_duration = offer.outage_duration});
 }
 
-// The version is checked here and not at the offer, because a logon is the same in every version.
-std::unique_ptr<Session> EventRouter::restore_session(const DecodedState& decoded,
-                                                      std::uint32_t state_version) const {
-  if (!context.application.can_restore(state_version))
-    throw_invalid_input("the application cannot restore state_version {}", state_version);
-  std::unique_ptr<Session> session =
-      context.application.restore_session({decoded.state.account, state_version, decoded.application_state});
-  if (!session) throw_invalid_input("restore_session() returned null");
-  auto* incremental_session = dynamic_cast<IncrementalSession*>(session.get());
-  for (const ByteView change : decoded.application_changes) {
-    if (incremental_session == nullptr)
-      throw_invalid_input("the state has changes, but the session is not an IncrementalSession");
-    incremental_session->apply_change(change, state_version);
-  }
-  return session;
-}
-
 void EventRouter::serve_host(SessionHost& host) const {
   if (host.phase == SessionPhase::kLoggingOn) return admission.read_logon(host);
   runner.serve_session(host);
 }
 
 void EventRouter::handle_activation(SessionHost& host) const {
-  context.ended_sessions.handle_activation(host);
   const ConnectionInfo info = context.endpoint.get_info(host.handle).value_or(ConnectionInfo{});
   host.flags.is_resumable = info.is_resumable;
   host.written_offset = info.written_offset;
@@ -205,22 +189,23 @@ void EventRouter::handle_outcome(SessionHost& host, const HandoffFinished& finis
 void EventRouter::handle_close(SessionHost& host, const Closed& closed) const {
   log_connection_end(host, closed);
   if (MailboxHost* mailbox = host.find_mailbox()) mailbox->acknowledge_output(host, closed.saved_offset);
-  remove_host(host, {.cause = closed.cause, .unsaved_size = host.get_unsaved_size(closed.saved_offset)},
-              closed.reason_code);
-}
-
-void EventRouter::remove_host(SessionHost& host, const SessionEnd& end, ReasonCode reason_code) const {
-  ++context.metrics.closes_by_cause[to_string(end.cause)];
+  ++context.metrics.closes_by_cause[to_string(closed.cause)];
   host.phase = SessionPhase::kClosing;
-  const bool is_deferred = EndedSessions::accepts_session(host, end.cause);
-  if (!is_deferred) runner.end_session(host, /*was_frozen=*/false, end);
+  // The log decides the end of a session that its client can resume.
+  const CloseCause cause =
+      closed.cause == CloseCause::kTimedOut && host.flags.is_resumable ? CloseCause::kFenced : closed.cause;
+  runner.end_session(host, /*was_frozen=*/false,
+                     {.cause = cause,
+                      .unsaved_size = host.get_unsaved_size(closed.saved_offset),
+                      .reason_code = closed.reason_code,
+                      .is_final = cause == CloseCause::kCompleted || cause == CloseCause::kClosedLocally ||
+                                  cause == CloseCause::kClosedByPeer || cause == CloseCause::kTimedOut});
   admission.handle_close(host);
-  const MoveResult result = scheduler.handle_close(host, {end.cause, reason_code});
+  const MoveResult result = scheduler.handle_close(host, {closed.cause, closed.reason_code});
   for (MoveOperation* operation : host.scheduled_operations) operation->handle_early_close(host, result);
   drainer.handle_close(host, result);
   context.accounts.handle_close(host);
-  std::unique_ptr<SessionHost> removed_host = context.sessions.remove_host(host);
-  if (is_deferred) context.ended_sessions.add_session(std::move(removed_host), end);
+  context.sessions.remove_host(host);
 }
 
 }  // namespace hst::server

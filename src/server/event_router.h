@@ -12,9 +12,6 @@ struct EventRouter {
   void handle_event(const Event& event) const;
   // The EndpointConfig::state_validator. It creates or restores the session, and does not call the Endpoint.
   std::optional<Reason> validate_state(ConnectionHandle handle, const HandoffActivated& activated) const;
-  // Ends the session of a closed connection, or passes it to EndedSessions. Later events of `host.handle` are
-  // ignored.
-  void remove_host(SessionHost& host, const SessionEnd& end, ReasonCode reason_code) const;
 
   const Context& context;
   SessionRunner& runner;
@@ -33,7 +30,6 @@ struct EventRouter {
   std::optional<Reason> check_offer(const HandoffOffered& offer) const;
   void handle_accept(ConnectionHandle handle, const PeerIdentity& peer) const;
   void handle_offer(ConnectionHandle handle, const HandoffOffered& offer) const;
-  std::unique_ptr<Session> restore_session(const DecodedState& decoded, std::uint32_t state_version) const;
   void record_resume(const SessionHost& host, const HandoffOffered& offer) const;
   void serve_host(SessionHost& host) const;
   void handle_activation(SessionHost& host) const;

@@ -1,6 +1,7 @@
 #include "server/message_service.h"
 
 #include "server/account_keeper.h"
+#include "server/session_end_router.h"
 #include "support/logging.h"
 
 namespace hst::server {
@@ -52,6 +53,7 @@ void MessageService::send_batch(const std::string& node_name, ByteView batch) {
 void MessageService::request_record(const std::string& account) { context_.accounts.queue_record(account); }
 
 void MessageService::handle_event(const AccountLocated& located) {
+  context_.session_ends.handle_location(located);
   if (!located.node_name.empty()) return transmitter_.set_route(located.account, located.node_name);
   std::ranges::move(transmitter_.handle_unknown_account(located.account),
                     std::back_inserter(undeliverable_outboxes_));

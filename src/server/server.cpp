@@ -3,10 +3,10 @@
 #include <bit>
 
 #include "server/account_keeper.h"
-#include "server/ended_sessions.h"
 #include "server/event_router.h"
 #include "server/load_shedder.h"
 #include "server/message_service.h"
+#include "server/session_end_router.h"
 #include "server/shutdown.h"
 #include "support/errors.h"
 
@@ -123,14 +123,14 @@ class Server::Implementation {
   const server::Context context{self,        config.settings, config.endpoint,  directory,
                                 application, endpoint,        timers,           sessions,
                                 metrics,     attempts,        random_generator, config.replicated_log,
-                                accounts,    ended_sessions,  messages};
+                                accounts,    session_ends,    messages};
   const std::unique_ptr<server::MessageService> messages =
       config.replicated_log == nullptr
           ? nullptr
           : std::make_unique<server::MessageService>(
                 context, config.handler_clock ? config.handler_clock : config.clock);
   server::SessionRunner runner{context, config.handler_clock ? config.handler_clock : config.clock};
-  server::EndedSessions ended_sessions{context, runner};
+  server::SessionEndRouter session_ends{context, runner.get_finalizer()};
   server::TargetSelector targets{context};
   server::HandoffScheduler scheduler{context, targets};
   server::MoveOperations operations{context, scheduler};
@@ -142,7 +142,7 @@ class Server::Implementation {
   server::ControlService control{context, config, targets, scheduler, drainer, operations, disconnector};
   const server::EventRouter router{context, runner,     targets, scheduler,   admission,
                                    drainer, reconciler, control, disconnector};
-  server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner, router};
+  server::Shutdown shutdown{context, targets, scheduler, drainer, control, runner};
 };
 
 std::vector<LogNode> list_log_nodes(const DirectoryState& directory) {
@@ -249,6 +249,7 @@ void Server::run_due_work() {
   Implementation& parts = *implementation_;
   parts.admission.apply_results();
   parts.accounts.run_due_work();
+  parts.session_ends.run_due_work();
   if (parts.messages) parts.messages->run_due_work();
   parts.timers.run_due_timers();
   parts.runner.run_queued_turns();
@@ -262,7 +263,7 @@ void Server::run_due_work() {
 TimePoint Server::get_next_deadline() const {
   const Implementation& parts = *implementation_;
   if (parts.runner.has_queued_turns() || parts.admission.has_results() || parts.accounts.has_due_work() ||
-      parts.scheduler.can_start_attempt())
+      parts.session_ends.has_due_work() || parts.scheduler.can_start_attempt())
     return get_time();
   return std::min({parts.timers.get_next_deadline(), parts.control.get_next_deadline(),
                    parts.messages ? parts.messages->get_next_deadline() : kNever});

@@ -97,6 +97,7 @@ void Session::resume_input() {
 void Session::replace_record(ByteView record) { get_host().runner->replace_record(*host_, record); }
 
 bool Session::subscribe(std::string_view subscriber, std::optional<std::uint64_t> next_number) {
+  if (get_host().flags.is_deactivated) return false;
   if (!has_account_state() || !host_->account->is_running(get_connection_id()))
     throw_invalid_input("subscribe() needs ApplicationProtocol::has_accounts, and a turn of the session");
   return host_->account->get_mailbox().subscribe(*host_, subscriber, next_number);

@@ -50,11 +50,13 @@ class SessionHost {
     bool needs_checkpoint = false;  // A change cannot describe what happened.
     bool awaits_account = false;    // No handler runs until this node owns the account.
     bool is_resumable = false;
+    bool is_deactivated = false;  // No further handler runs, although the connection may still send.
   };
 
   bool is_owned() const { return phase == SessionPhase::kActive || phase == SessionPhase::kFrozen; }
   // From Session::handle_activation() to Session::handle_deactivation().
   bool is_activated() const { return runner != nullptr; }
+  bool has_live_session() const { return session && !flags.is_deactivated; }
   std::uint64_t get_unsaved_size(StreamOffset saved_offset) const {
     return written_offset.get_value() - std::min(saved_offset, written_offset).get_value() +
            state.output.get_size();

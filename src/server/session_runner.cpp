@@ -17,6 +17,8 @@ constexpr Duration kBufferLifetime = std::chrono::seconds{2};
 // The exception's text is only logged, because it may describe the venue's internals.
 constexpr std::string_view kHandlerFailureText = "the application failed";
 
+}  // namespace
+
 // The Endpoint's own limit also allows for the queued output.
 Bytes save_application_state(const Context& context, const SessionHost& host) {
   Bytes state = host.session->save_state();
@@ -24,8 +26,6 @@ Bytes save_application_state(const Context& context, const SessionHost& host) {
     throw Error(ErrorKind::kInvalidArgument, "the state exceeds max_application_state_size");
   return state;
 }
-
-}  // namespace
 
 SessionRunner::SessionRunner(const Context& context, HandlerClock clock)
     : context_(context), clock_(std::move(clock)), limiter_(context.settings.read_rate_limit) {}
@@ -91,29 +91,17 @@ void SessionRunner::end_session(SessionHost& host, bool was_frozen, const Sessio
       output.get_bytes().subspan(was_frozen ? host.complete_output_size : resumable_size);
   if (!undelivered.empty() && !host.is_activated()) {
     context_.metrics.undelivered_output_size += undelivered.size();
-    log_session_problem(context_, host, "written bytes were not delivered", "it ended before its activation");
+    log_session_problem(context_, host, "written bytes were not delivered",
+                        "no session is active on this node");
   }
-  call_final_handler(host, [&] { return_output(host, undelivered); });
-  call_final_handler(host, [&] { host.session->handle_deactivation(end); });
-  if (host.account != nullptr) host.account->handle_session_end(host.connection_id, end.cause);
+  finalizer_.deactivate_session(host, undelivered, end);
   host.session.reset();
   host.changes.reset();
-  host.runner = nullptr;
 }
 
-void SessionRunner::activate_ended_session(SessionHost& host) {
-  host.attach_session(*this);
-  call_final_handler(host, [&] { host.session->handle_activation(host.activation_cause); });
-}
-
-// As in a turn, an exception discards the handler's changes to the account, and only those.
-void SessionRunner::call_final_handler(SessionHost& host, const std::function<void()>& handler) try {
-  if (!host.is_activated()) return;
-  if (host.account != nullptr) context_.accounts.prepare_final_handler(host);
-  handler();
-} catch (...) {
-  log_session_problem(context_, host, "session handler failed", describe_current_exception());
-  if (host.account != nullptr) context_.accounts.discard_final_handler(host);
+void SessionRunner::deactivate_session(SessionHost& host) {
+  finalizer_.deactivate_session(host, {}, {CloseCause::kFenced});
+  queue_runnable(host);
 }
 
 std::size_t SessionRunner::get_send_capacity(const SessionHost& host) const {
@@ -165,6 +153,11 @@ void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
   if (host.phase != SessionPhase::kActive || !host.session) return;
   if (host.flags.awaits_account && !host.state.close_reason) return;
   if (context_.endpoint.is_delivery_stalled()) return queue_runnable(host);
+  // The state that arrived may be a logon, or have another state_version than this node's changes.
+  if (host.flags.is_resumable && !host.changes) {
+    host.changes = std::make_unique<ChangeEncoder>();
+    host.flags.needs_checkpoint = true;
+  }
   flush_output(host);
   host.state.output.borrow_memory(spare_output_);
   running_host_ = &host;
@@ -172,7 +165,7 @@ void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
   const std::size_t output_size = host.state.output.get_size();
   try {
     if (host.account != nullptr) host.account->start_turn(host);
-    if (!host.flags.awaits_account) end = run_handlers(host, max_order_count);
+    if (!host.flags.awaits_account && !host.flags.is_deactivated) end = run_handlers(host, max_order_count);
     if (host.account != nullptr) host.account->record_turn(host, dispatcher_.get_handled_size());
   } catch (...) {
     log_session_problem(context_, host, "session handler failed", describe_current_exception());
@@ -238,9 +231,6 @@ void SessionRunner::discard_turn(SessionHost& host, std::size_t output_size) {
 
 void SessionRunner::activate_session(SessionHost& host) {
   host.attach_session(*this);
-  if (host.flags.is_resumable) host.changes = std::make_unique<ChangeEncoder>();
-  // The state that arrived may be a logon, or have another state_version than this node's changes.
-  host.flags.needs_checkpoint = true;
   mark_changed(host);
   if (std::exchange(host.state.logon, nullptr)) {
     host.activation_cause = ActivationCause::kLogon;
@@ -281,11 +271,20 @@ void SessionRunner::flush_output(SessionHost& host) {
 // finish(), only the connection's end tells a logoff from a client that fails behind its FIN.
 void SessionRunner::record_end(SessionHost& host) {
   SessionState& state = host.state;
-  if (!state.close_reason) return;
-  const Status status =
-      context_.endpoint.record_session_end(host.handle, CloseCause::kClosedLocally, state.close_reason->code);
-  if (status == Status::kOk && !std::exchange(state.has_ended, true))
-    host.flags.needs_checkpoint = host.flags.has_unrecorded_changes = true;
+  state.has_pending_replies &= state.needs_writable && !state.is_finished;
+  if (!state.close_reason || state.has_pending_replies) return;
+  const ReasonCode code = state.close_reason->code;
+  if (context_.endpoint.record_session_end(host.handle, CloseCause::kClosedLocally, code) != Status::kOk ||
+      std::exchange(state.has_ended, true))
+    return;
+  const StreamOffset saved_offset = context_.endpoint.get_info(host.handle).value().saved_offset;
+  host.session = make_ended_session(finalizer_.deactivate_session(
+      host, {},
+      {CloseCause::kClosedLocally, {}, host.get_unsaved_size(saved_offset), code, /*is_final=*/true}));
+  state.logon.reset();
+  state.needs_writable = false;
+  host.flags.needs_checkpoint = host.flags.has_unrecorded_changes = true;
+  context_.accounts.update_demand(state.account);
 }
 
 // A plain Session's state is an item of a change, so that queued output and timers are not logged again.
@@ -316,6 +315,10 @@ void SessionRunner::record_state(SessionHost& host) try {
 // Like Endpoint::close(), it gives the client one liveness timeout to read.
 void SessionRunner::continue_close(SessionHost& host) {
   const auto close_connection = [this, &host] {
+    if (std::exchange(host.state.has_pending_replies, false)) {
+      record_end(host);
+      record_state(host);
+    }
     const Reason& reason = *host.state.close_reason;
     if (reason.code == ReasonCode::kProtocolViolation) {
       ++context_.metrics.malformed_order_count;
@@ -325,7 +328,6 @@ void SessionRunner::continue_close(SessionHost& host) {
     context_.timers.cancel_timer(host.timer);
     context_.endpoint.close(host.handle, reason);
   };
-  host.state.has_pending_replies &= host.state.needs_writable && !host.state.is_finished;
   if (host.state.output.is_empty() && !host.state.has_pending_replies) return close_connection();
   if (host.state.output.is_empty() && !host.flags.awaits_account) {
     if (context_.endpoint.get_send_capacity(host.handle) > 0) {

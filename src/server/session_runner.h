@@ -6,9 +6,13 @@
 #include "server/budget_watchdog.h"
 #include "server/input_dispatcher.h"
 #include "server/read_limiter.h"
+#include "server/session_finalizer.h"
 #include "server/turn_queue.h"
 
 namespace hst::server {
+
+// Throws if the session does, or if its state is too large.
+Bytes save_application_state(const Context& context, const SessionHost& host);
 
 // Runs the sessions' handlers in bounded turns, so that a busy account does not delay the others.
 // A turn's input, output and state reach the Endpoint together, and so they are in one batch of the log.
@@ -17,6 +21,7 @@ class SessionRunner {
   SessionRunner(const Context& context, HandlerClock clock);
 
   const Context& get_context() const { return context_; }
+  SessionFinalizer& get_finalizer() { return finalizer_; }
   // `host` may have input, send capacity or a due timer. It runs handlers, so no handler may call it.
   void serve_session(SessionHost& host);
   void queue_runnable(SessionHost& host);
@@ -30,8 +35,8 @@ class SessionRunner {
   std::optional<Bytes> save_session(SessionHost& host, bool is_pinned);
   // Returns the output that did not move with the session, and destroys the session. Requires !is_owned().
   void end_session(SessionHost& host, bool was_frozen, const SessionEnd& end);
-  // For a restored session whose connection has ended before its first turn on this node.
-  void activate_ended_session(SessionHost& host);
+  // For a session whose end its account has applied. Its connection continues.
+  void deactivate_session(SessionHost& host);
   // Stops the input, and closes the connection once the session no longer waits for handle_writable().
   // Requires that it has no close_reason.
   void request_disconnect(SessionHost& host, const Reason& reason) {
@@ -68,7 +73,6 @@ class SessionRunner {
   void flush_output(SessionHost& host);
   void record_end(SessionHost& host);
   void record_state(SessionHost& host);
-  void call_final_handler(SessionHost& host, const std::function<void()>& handler);
   void start_close(SessionHost& host, const Reason& reason, bool has_pending_replies);
   void continue_close(SessionHost& host);
   void schedule_next_turn(SessionHost& host, End end);
@@ -79,6 +83,7 @@ class SessionRunner {
   const Context& context_;
   const HandlerClock clock_;
   InputDispatcher dispatcher_{context_, clock_};
+  SessionFinalizer finalizer_{context_, *this};
   ReadLimiter limiter_;
   BudgetWatchdog watchdog_{context_};
   const SessionHost* running_host_ = nullptr;

@@ -28,6 +28,16 @@ enum class Item : std::uint8_t {
   kPackedApplicationState,
 };
 
+class EndedSession final : public Session {
+ public:
+  explicit EndedSession(Bytes state) : state_(std::move(state)) {}
+  std::size_t handle_input(ByteView /*input*/) override { return 0; }
+  Bytes save_state() const override { return state_; }
+
+ private:
+  const Bytes state_;
+};
+
 // StateWriter's integers have a fixed width, so most bytes of a small state are zero. A packed state is its
 // size in one byte, and for each eight bytes a mask of the nonzero ones and their values.
 void write_application_state(Bytes& output, ByteView state) {
@@ -167,6 +177,27 @@ DecodedState decode_session_state(const HandoffActivated& activated, TimePoint n
     for (reader = StateReader(change); !reader.is_at_end();) read_item(reader, now, decoded);
   }
   return decoded;
+}
+
+// The version is checked here and not at the offer, because a logon is the same in every version.
+std::unique_ptr<Session> restore_session(Application& application, const DecodedState& decoded,
+                                         std::uint32_t state_version) {
+  if (!application.can_restore(state_version))
+    throw_invalid_input("the application cannot restore state_version {}", state_version);
+  std::unique_ptr<Session> session =
+      application.restore_session({decoded.state.account, state_version, decoded.application_state});
+  if (!session) throw_invalid_input("restore_session() returned null");
+  auto* incremental_session = dynamic_cast<IncrementalSession*>(session.get());
+  for (const ByteView change : decoded.application_changes) {
+    if (incremental_session == nullptr)
+      throw_invalid_input("the state has changes, but the session is not an IncrementalSession");
+    incremental_session->apply_change(change, state_version);
+  }
+  return session;
+}
+
+std::unique_ptr<Session> make_ended_session(Bytes state) {
+  return std::make_unique<EndedSession>(std::move(state));
 }
 
 std::string decode_session_account(ByteView state) {

@@ -45,6 +45,12 @@ Bytes encode_close_change(const Reason& reason);
 // Applies the Server's own changes to the checkpoint. Throws Error if either is malformed.
 DecodedState decode_session_state(const HandoffActivated& activated, TimePoint now);
 
+// Throws if the application does, or cannot read the state.
+std::unique_ptr<Session> restore_session(Application& application, const DecodedState& decoded,
+                                         std::uint32_t state_version);
+// Stands in for a session that has ended, while its connection sends the remaining output. It saves `state`.
+std::unique_ptr<Session> make_ended_session(Bytes state);
+
 // Requires a state that decode_session_state() accepts, or an empty one. Empty if the session has ended.
 std::string decode_session_account(ByteView state);
 

@@ -29,10 +29,10 @@ class SessionTable {
     host.account_key = first_host != nullptr ? first_host->account_key : AccountKey{host.handle.get_value()};
     accounts_.emplace(hash_name(host.state.account), host.handle);
   }
-  std::unique_ptr<SessionHost> remove_host(const SessionHost& host) {
+  void remove_host(const SessionHost& host) {
     accounts_.erase({hash_name(host.state.account), host.handle});
     --host_count_;
-    return std::move(slots_[get_index(host.handle)]);
+    slots_[get_index(host.handle)].reset();
   }
 
   SessionHost* find_host(ConnectionHandle handle) const {

@@ -1,7 +1,6 @@
 #include "server/shutdown.h"
 
 #include "server/account_keeper.h"
-#include "server/ended_sessions.h"
 #include "support/logging.h"
 
 namespace hst::server {
@@ -9,8 +8,7 @@ namespace {
 
 // A node waits this long even if every other gateway has a drain mark or is shutting down.
 constexpr Duration kMinShutdownDrainTime = std::chrono::seconds{5};
-// How long an exiting node waits for its peers to confirm that their connections are closed, and for the
-// accounts of those sessions.
+// How long an exiting node waits for its peers to confirm that their connections are closed.
 constexpr Duration kCloseTimeout = std::chrono::seconds{1};
 
 }  // namespace
@@ -20,7 +18,6 @@ void Shutdown::start_drain() {
   log_info("shutdown started", {{"connections", is_immediate_ ? "close" : "move"}});
   drainer_.start_shutdown(/*moves_connections=*/!is_immediate_);
   enter_phase(Phase::kDraining, MovePolicy{}.timeout);
-  context_.ended_sessions.set_stop_time(phase_deadline_);
   context_.timers.add_timer(phase_start_time_ + kMinShutdownDrainTime, [this] { advance_phase(); });
 }
 
@@ -51,7 +48,6 @@ void Shutdown::advance_phase() {
   if (phase_ == Phase::kClosingConnections && !std::exchange(has_ended_sessions_, true))
     end_closed_sessions();
   if (phase_ == Phase::kClosingConnections && (is_expired() || are_sessions_ended())) {
-    context_.ended_sessions.end_sessions();
     context_.accounts.record_changed_accounts();
     context_.accounts.destroy_accounts();
     if (log != nullptr) log->start_close();
@@ -77,46 +73,41 @@ void Shutdown::enter_phase(Phase phase, Duration timeout) {
 // It does not wait for the clients' confirmations, by which time the log group may have stopped too. The
 // handler's changes commit with or after the end of the connection, which prevents a resume.
 void Shutdown::end_closed_sessions() {
-  std::vector<SessionHost*> deferred_hosts;
   for (SessionHost& host : context_.sessions.get_hosts()) {
     if (host.phase != SessionPhase::kClosing || context_.endpoint.end_session(host.handle) != Status::kOk)
       continue;
-    const CloseCause cause =
-        host.changes && !context_.can_commit() ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally;
-    if (EndedSessions::accepts_session(host, cause)) {
-      deferred_hosts.push_back(&host);
-    } else {
-      runner_.end_session(host, /*was_frozen=*/false, {cause});
-    }
+    const bool is_final = !host.changes || context_.can_commit();
+    runner_.end_session(host, /*was_frozen=*/false,
+                        {.cause = is_final ? CloseCause::kClosedLocally : CloseCause::kOutcomeUnknown,
+                         .reason_code = ReasonCode::kShuttingDown,
+                         .is_final = is_final});
   }
-  for (SessionHost* host : deferred_hosts)
-    router_.remove_host(*host, {CloseCause::kClosedLocally}, ReasonCode::kShuttingDown);
-  context_.ended_sessions.stop_awaiting_resumes();
   context_.accounts.run_due_work();
 }
 
-// A node that cannot commit acquires no account for the remaining handlers.
+// The members would repeat each end that this node has not confirmed.
 bool Shutdown::are_sessions_ended() const {
-  return context_.endpoint.is_quiescent() && (context_.ended_sessions.is_empty() || !context_.can_commit());
+  return context_.endpoint.is_quiescent() &&
+         (!runner_.get_finalizer().has_uncommitted_ends() || !context_.can_commit());
 }
 
 // The remaining sessions were frozen or had failed when the connections were closed, or have resumed here
 // since.
 void Shutdown::stop_application() {
-  context_.ended_sessions.end_sessions();
   for (SessionHost& host : context_.sessions.get_hosts()) {
     const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
     const CloseCause cause =
         was_frozen || host.changes ? CloseCause::kOutcomeUnknown : CloseCause::kClosedLocally;
     scheduler_.handle_close(host, {cause, ReasonCode::kShuttingDown});
-    runner_.end_session(host, was_frozen, {cause});
+    const bool is_final = cause == CloseCause::kClosedLocally && host.is_activated() &&
+                          !context_.application.get_protocol().has_accounts;
+    runner_.end_session(host, was_frozen, {.cause = cause, .is_final = is_final});
   }
   context_.application.handle_stop();
 }
 
 void Shutdown::abandon_sessions() {
   context_.accounts.destroy_accounts();
-  context_.ended_sessions.end_sessions();
   for (SessionHost& host : context_.sessions.get_hosts()) {
     const bool was_frozen = std::exchange(host.phase, SessionPhase::kClosing) == SessionPhase::kFrozen;
     runner_.end_session(host, was_frozen, {CloseCause::kFenced});

@@ -1,6 +1,7 @@
 #pragma once
 
-#include "server/event_router.h"
+#include "server/control_service.h"
+#include "server/session_runner.h"
 
 namespace hst::server {
 
@@ -8,14 +9,13 @@ namespace hst::server {
 class Shutdown {
  public:
   Shutdown(const Context& context, const TargetSelector& targets, HandoffScheduler& scheduler,
-           Drainer& drainer, ControlService& control, SessionRunner& runner, const EventRouter& router)
+           Drainer& drainer, ControlService& control, SessionRunner& runner)
       : context_(context),
         targets_(targets),
         scheduler_(scheduler),
         drainer_(drainer),
         control_(control),
-        runner_(runner),
-        router_(router) {}
+        runner_(runner) {}
 
   void start_drain();
   // Skips or ends the drain, and does not wait for nodes that still need this one's log.
@@ -44,7 +44,6 @@ class Shutdown {
   Drainer& drainer_;
   ControlService& control_;
   SessionRunner& runner_;
-  const EventRouter& router_;
   Phase phase_ = Phase::kRunning;
   bool has_ended_sessions_ = false;
   bool is_immediate_ = false;

@@ -8,12 +8,12 @@ from .registry import register_case
 
 
 @register_case
-def test_drain_names_a_timed_out_session_at_its_timeout(cluster: Cluster) -> None:
+def test_drain_does_not_wait_for_a_timed_out_session(cluster: Cluster) -> None:
     cluster.start_cluster(application="counter", liveness_timeout="2s", resume_timeout="30s")
     client = cluster.start_client("alice", "--resume")
     assert client.exchange_line("a", 30) == "1"
     owner = cluster.query_json("locate", "alice")["state_owner"]
     client.popen.send_signal(signal.SIGKILL)
     assert wait_until(lambda: "connection ended" in cluster.nodes[owner].errors)
-    drain = cluster.run_hst("ctl", "drain", owner, "--timeout", "300ms")
-    assert drain.wait_for_exit() == 1 and b"resume_timeout" in drain.output, drain.errors
+    drain = cluster.run_hst("ctl", "drain", owner, "--timeout", "10s")
+    assert drain.wait_for_exit() == 0, drain.errors

@@ -20,15 +20,15 @@ TEST_F(AccountCommitTest, ExceptionInDeactivationDiscardsItsChange) {
 TEST_F(AccountCommitTest, ExceptionInOneDeactivationOfAStopKeepsTheChangesOfTheOthers) {
   for (int total = 1; total <= 4; ++total) place_order(log_on(account_), total);
   int call_count = 0;
-  for (Session* session : get_gateway(0).server->find_sessions(account_)) {
-    static_cast<CreditSession*>(session)->deactivation_callback = [&](CreditAccount& account) {
-      account.spent += ++call_count == 2 ? 100 : 1000;
-      if (call_count == 2) throw std::runtime_error("internal detail");
-    };
-  }
+  set_final_callback([&](std::uint64_t& spent) {
+    spent += ++call_count == 2 ? 100 : 1000;
+    if (call_count == 2) throw std::runtime_error("internal detail");
+  });
   get_gateway(0).server->close_connections();
   run_until([&] { return get_gateway(0).server->get_shutdown_result().has_value(); });
   stop_node(get_gateway(0));
+  run_for(5s);
+  EXPECT_THAT(get_credit_account().end_causes, testing::SizeIs(4));
   expect_next_total(3005);
 }
 
@@ -94,12 +94,10 @@ TEST_F(AccountCommitTest, TimedOutSessionsKeepTheirAccountThroughADrainAndAnExce
   for (int index = 0; index < 3; ++index) log_on(account_);
   run_for(100ms);
   int call_count = 0;
-  for (Session* session : get_gateway(0).server->find_sessions(account_)) {
-    static_cast<CreditSession*>(session)->deactivation_callback = [&](CreditAccount& account) {
-      account.spent += 1000;
-      if (++call_count == 1) throw std::runtime_error("internal detail");
-    };
-  }
+  set_final_callback([&](std::uint64_t& spent) {
+    spent += 1000;
+    if (++call_count == 1) throw std::runtime_error("internal detail");
+  });
   terminals_.clear();
   run_until([&] { return get_gateway(0).server->get_connection_count() == 0; });
   run_for(1s);

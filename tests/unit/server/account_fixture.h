@@ -6,9 +6,14 @@ namespace hst::server {
 
 // Each line is an order that costs one unit, or a command.
 struct CreditAccount final : Account {
-  Bytes save_state() const override { return encode_state(spent); }
+  Bytes save_state() const override { return encode_state(spent, end_causes); }
+  void handle_session_end(ConnectionId, const SessionEnd& end) override {
+    end_causes.push_back(end.cause);
+    if (end.reason_code == ReasonCode::kFirstApplicationCode) throw std::runtime_error("internal detail");
+  }
 
   std::uint64_t spent = 0;
+  std::vector<CloseCause> end_causes;
   bool is_new_object = true;  // Not saved.
 };
 
@@ -22,6 +27,8 @@ class CreditSession final : public Session {
     probe_.ends.push_back(end);
     if (probe_.charged_end_cause == end.cause && has_account_state())
       get_account_state<CreditAccount>().spent += 1000;
+    if (end.is_final && probe_.final_callback)
+      probe_.final_callback(get_account_state<CreditAccount>().spent);
     if (deactivation_callback && has_account_state())
       deactivation_callback(get_account_state<CreditAccount>());
   }
@@ -68,7 +75,7 @@ class CreditApplication final : public Application {
   std::unique_ptr<Account> restore_account(const SavedAccount& saved) override {
     if (saved.account == probe_.undecodable_account) throw std::runtime_error("undecodable");
     auto account = std::make_unique<CreditAccount>();
-    decode_state(saved.state, account->spent);
+    decode_state(saved.state, account->spent, account->end_causes);
     return account;
   }
   // The request names an account, which spends one unit.
@@ -124,6 +131,25 @@ class AccountTest : public ServerFixture {
       if (node.server && node.server->find_account(account_) != nullptr) names.push_back(node.member.name);
     }
     return names;
+  }
+
+  void set_final_callback(const std::function<void(std::uint64_t&)>& callback) {
+    for (TestNode& node : nodes_) node.probe.final_callback = callback;
+  }
+
+  void charge_ends(CloseCause cause) {
+    for (TestNode& node : nodes_) node.probe.charged_end_cause = cause;
+  }
+
+  // Waits until the account has an owner.
+  CreditAccount& get_credit_account() {
+    Account* account = nullptr;
+    run_until([&] {
+      return std::ranges::any_of(nodes_, [&](const TestNode& node) {
+        return node.is_running() && (account = node.server->find_account(account_)) != nullptr;
+      });
+    });
+    return static_cast<CreditAccount&>(*account);
   }
 
   CreditSession& get_source_session() {

@@ -1,6 +1,4 @@
 // What a node does with accounts between its last turn and its exit.
-#include <gtest/gtest-spi.h>
-
 #include "tests/unit/server/account_fixture.h"
 
 namespace hst::server {
@@ -31,7 +29,7 @@ class AccountShutdownTest : public AccountTest {
     run_move(get_gateway(0), {.targets = {"gateway-1"}, .timeout = 1s});
     EXPECT_THAT(list_owners(), ElementsAre("gateway-1"));
     get_gateway(0).probe.ends.clear();
-    get_gateway(0).probe.charged_end_cause = CloseCause::kClosedLocally;
+    charge_ends(CloseCause::kClosedLocally);
     return terminal;
   }
 
@@ -69,19 +67,18 @@ TEST_F(AccountShutdownTest, ChangeAtTheCloseTimeoutCommits) {
   expect_all_changes_committed(/*is_terminal_paused=*/true);
 }
 
-TEST_F(AccountShutdownTest, ClosedSessionGetsItsAccountFromAnotherNode) {
+TEST_F(AccountShutdownTest, ClosedSessionEndsOnTheOwnerOfItsAccount) {
   TestTerminal& terminal = separate_session_from_account();
   const TimePoint start_time = now_;
   get_source().close_connections();
   wait_for_exit(get_gateway(0));
-  EXPECT_THAT(get_gateway(0).probe.ends,
-              ElementsAre(testing::Field(&SessionEnd::cause, CloseCause::kClosedLocally)));
+  EXPECT_THAT(get_gateway(0).probe.ends, ElementsAre(testing::Field(&SessionEnd::is_final, false)));
+  run_until([&] { return !get_gateway(1).probe.ends.empty(); });
   place_order(terminal, 1002);
   EXPECT_LT(now_ - start_time, 2500ms);
 }
 
-// Each return of the account starts a new ownership on gateway-1.
-TEST_F(AccountShutdownTest, TwoStoppingNodesGetAnAccountThatHasJustMoved) {
+TEST_F(AccountShutdownTest, SessionsOfTwoStoppingNodesEndAtAnAccountThatHasJustMoved) {
   TestTerminal& terminal = log_on(account_);
   TestTerminal& first_paused_terminal = log_on(account_);
   TestTerminal& second_paused_terminal = log_on(account_);
@@ -91,33 +88,28 @@ TEST_F(AccountShutdownTest, TwoStoppingNodesGetAnAccountThatHasJustMoved) {
   second_paused_terminal.is_cut_off = true;
   run_move(get_gateway(2), {.targets = {"gateway-1"}, .timeout = 100ms});
   ASSERT_THAT(list_owners(), ElementsAre("gateway-1"));
-  for (const std::size_t index : {0, 2}) {
-    get_gateway(index).probe.charged_end_cause = CloseCause::kClosedLocally;
-    get_gateway(index).server->close_connections();
-  }
+  charge_ends(CloseCause::kClosedLocally);
+  for (const std::size_t index : {0, 2}) get_gateway(index).server->close_connections();
   run_for(1100ms);
   place_order(terminal, 2002);
 }
 
-TEST_F(AccountShutdownTest, ClosedSessionEndsInTimeIfItsAccountDoesNotArrive) {
+TEST_F(AccountShutdownTest, ClosedSessionEndsOnceIfTheOwnerOfItsAccountIsPaused) {
   separate_session_from_account();
   get_gateway(1).is_paused = true;
   const TimePoint start_time = now_;
   get_source().close_connections();
   wait_for_exit(get_gateway(0));
   EXPECT_LT(now_ - start_time, 2100ms);
-  EXPECT_THAT(get_gateway(0).probe.ends,
-              ElementsAre(testing::Field(&SessionEnd::cause, CloseCause::kClosedLocally)));
+  run_for(3s);
+  get_gateway(1).is_paused = false;
+  run_for(10s);
+  EXPECT_EQ(get_credit_account().spent, 1001);
+  EXPECT_THAT(get_credit_account().end_causes, ElementsAre(CloseCause::kClosedLocally));
 }
 
-TEST_F(AccountShutdownTest, AccountSurvivesTheStopOfAllNodesDuringItsLastMove) {
+TEST_F(AccountShutdownTest, EndsSurviveTheStopOfAllNodes) {
   separate_session_from_account();
-  get_gateway(1).probe.charged_end_cause = CloseCause::kClosedLocally;
-  int handler_count = 0;
-  for (const std::size_t index : {0, 1}) {
-    static_cast<CreditSession&>(get_gateway(index).get_session(account_)).deactivation_callback =
-        [&](CreditAccount&) { ++handler_count; };
-  }
   for (TestNode& node : nodes_) node.server->close_connections();
   run_until([&] {
     for (TestNode& node : nodes_) {
@@ -127,38 +119,22 @@ TEST_F(AccountShutdownTest, AccountSurvivesTheStopOfAllNodesDuringItsLastMove) {
   });
   for (TestNode& node : nodes_) start_node(node);
   run_for(5s);
-  EXPECT_GE(handler_count, 1);
-  expect_next_total(2 + 1000 * handler_count);
+  expect_next_total(2002);
 }
 
-TEST_F(AccountShutdownTest, DrainThatDoesNotWaitForResumesListsATimedOutSession) {
+TEST_F(AccountShutdownTest, DrainDoesNotWaitForATimedOutSessionWhichCanStillResume) {
   TestTerminal& terminal = log_on(account_);
   place_order(terminal, 1);
   terminal.is_cut_off = true;
   run_until([&] { return get_source().get_connection_count() == 0; });
   const TimePoint start_time = now_;
-  const MoveProgress result = run_control_request(
-      get_gateway(0), DrainRequest{.policy = {.timeout = 2s}, .waits_for_resumes = false});
+  EXPECT_EQ(run_control_request(get_gateway(0), DrainRequest{}).unmoved_count, 0);
   EXPECT_LT(now_ - start_time, 3s);
-  ASSERT_EQ(result.unmoved_count, 1);
-  EXPECT_EQ(result.unmoved.at(0).account, account_);
-  EXPECT_THAT(result.unmoved.at(0).reason, HasSubstr("resume_timeout"));
+  EXPECT_EQ(get_source().get_state(), NodeState::kDrained);
   terminal.is_cut_off = false;
   resume_terminal(terminal);
   place_order(terminal, 2);
-  run_until([&] { return get_source().get_state() == NodeState::kDrained; });
-}
-
-using AccountShutdownExpectedFailureTest = AccountShutdownTest;
-
-TEST_F(AccountShutdownExpectedFailureTest, ClosedSessionGetsItsAccountFromAPausedNode) {
-  separate_session_from_account();
-  bool had_account = false;
-  get_source_session().deactivation_callback = [&](CreditAccount&) { had_account = true; };
-  get_gateway(1).is_paused = true;
-  get_source().close_connections();
-  wait_for_exit(get_gateway(0));
-  EXPECT_NONFATAL_FAILURE(EXPECT_TRUE(had_account), "had_account");
+  EXPECT_THAT(get_credit_account().end_causes, testing::IsEmpty());
 }
 
 }  // namespace

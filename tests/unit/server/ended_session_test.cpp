@@ -1,4 +1,4 @@
-// Sessions whose connection has ended before their last handlers can run.
+// The last handlers of sessions that end away from their account, or without their connection's owner.
 #include "tests/unit/server/account_fixture.h"
 
 namespace hst::server {
@@ -6,10 +6,6 @@ namespace {
 
 class EndedSessionTest : public AccountTest {
  protected:
-  void charge_ends(CloseCause cause) {
-    for (TestNode& node : nodes_) node.probe.charged_end_cause = cause;
-  }
-
   void wait_for_timeouts() {
     run_until([&] { return get_gateway(0).server->get_connection_count() == 0; });
     run_for(1s);
@@ -42,7 +38,7 @@ class EndedSessionTest : public AccountTest {
   }
 };
 
-TEST_F(EndedSessionTest, CloseBehindAMovedAccountGetsItAndDoesNotUndoTheMove) {
+TEST_F(EndedSessionTest, CloseBehindAMovedAccountEndsAtItsOwner) {
   charge_ends(CloseCause::kClosedByPeer);
   TestTerminal& moving = log_on(account_);
   TestTerminal& closing = log_on(account_);
@@ -55,11 +51,11 @@ TEST_F(EndedSessionTest, CloseBehindAMovedAccountGetsItAndDoesNotUndoTheMove) {
   closing.is_cut_off = false;
   run_for(3s);
   EXPECT_THAT(list_owners(), ElementsAre("gateway-1"));
-  EXPECT_THAT(get_gateway(1).probe.ends, testing::IsEmpty());
+  EXPECT_THAT(get_credit_account().end_causes, ElementsAre(CloseCause::kClosedByPeer));
   place_order(moving, 1002);
 }
 
-TEST_F(EndedSessionTest, CloseOfAFrozenSessionEndsItAtATargetThatLacksTheAccount) {
+TEST_F(EndedSessionTest, CloseOfAFrozenSessionEndsItAlthoughItsTargetLacksTheAccount) {
   charge_ends(CloseCause::kClosedLocally);
   TestTerminal& other = log_on(account_);
   const SessionId other_id = get_source_session().get_id();
@@ -77,12 +73,12 @@ TEST_F(EndedSessionTest, CloseOfAFrozenSessionEndsItAtATargetThatLacksTheAccount
   run_until([&] { return session.write("") == WriteStatus::kHeld; });
   session.close("risk limit");
   run_for(3s);
-  EXPECT_THAT(get_gateway(2).probe.ends,
+  EXPECT_THAT(get_gateway(1).probe.ends,
               ElementsAre(testing::Field(&SessionEnd::cause, CloseCause::kClosedLocally)));
   place_order(other, 1002);
 }
 
-TEST_F(EndedSessionTest, TimeoutGetsAnAccountThatHasLeftWithAnotherSession) {
+TEST_F(EndedSessionTest, TimeoutReachesAnAccountThatHasLeftWithAnotherSession) {
   charge_ends(CloseCause::kTimedOut);
   make_timed_out_session();
   TestTerminal& terminal = log_on(account_);
@@ -91,34 +87,98 @@ TEST_F(EndedSessionTest, TimeoutGetsAnAccountThatHasLeftWithAnotherSession) {
   EXPECT_EQ(result.moved_count, 1);
   EXPECT_EQ(get_gateway(0).server->get_state(), NodeState::kDrained);
   stop_node(get_gateway(0));
+  run_for(65s);
   place_order(terminal, 1003);
 }
 
-TEST_F(EndedSessionTest, DefaultDrainSucceedsAfterTheResumeTimeout) {
+TEST_F(EndedSessionTest, ShutdownDoesNotWaitForTheResumeTimeoutAndDoesNotProlongIt) {
   charge_ends(CloseCause::kTimedOut);
-  make_timed_out_session();
-  EXPECT_TRUE(std::holds_alternative<MoveProgress>(
-      send_request(get_gateway(0), DrainRequest{.policy = {.timeout = 10s}})));
-  EXPECT_EQ(get_gateway(0).server->get_state(), NodeState::kDrained);
-  expect_next_total(1002);
-}
-
-TEST_F(EndedSessionTest, ShutdownDoesNotWaitForALaterResumeTimeout) {
   make_timed_out_session();
   get_gateway(0).server->start_shutdown();
   run_for(5s);
   EXPECT_EQ(get_gateway(0).server->get_shutdown_result(), 0);
-  EXPECT_EQ(get_gateway(0).probe.ends.at(0).cause, CloseCause::kFenced);
+  stop_node(get_gateway(0));
+  run_for(50s);
+  EXPECT_THAT(get_credit_account().end_causes, testing::IsEmpty());
+  run_for(7s);
+  expect_next_total(1002);
 }
 
-TEST_F(EndedSessionTest, ShutdownWaitsForAnEarlierResumeTimeout) {
-  charge_ends(CloseCause::kTimedOut);
-  make_timed_out_session();
-  run_for(45s);
-  get_gateway(0).server->start_shutdown();
-  run_until([&] { return get_gateway(0).server->get_shutdown_result().has_value(); });
+TEST_F(EndedSessionTest, CloseRunsBothHandlersAtOnceAlthoughTheTerminalIsDead) {
+  charge_ends(CloseCause::kClosedLocally);
+  log_on(account_).is_cut_off = true;
+  run_for(100ms);
+  get_source_session().write("logout\n");
+  get_source_session().close({ReasonCode::kTimeout, "no heartbeat"});
+  run_for(10ms);
+  EXPECT_EQ(get_gateway(0).probe.ends.at(0).reason_code, ReasonCode::kTimeout);
+  EXPECT_THAT(get_gateway(0).server->get_sessions(), testing::IsEmpty());
+  for (const Duration delay : {0s, 100s}) {
+    run_for(delay);
+    EXPECT_EQ(get_credit_account().spent, 1000);
+    EXPECT_THAT(get_credit_account().end_causes, ElementsAre(CloseCause::kClosedLocally));
+  }
+}
+
+TEST_F(EndedSessionTest, CrashOfTheGatewayAndItsTerminalsEndsEachSessionOnce) {
+  charge_ends(CloseCause::kOwnerLost);
+  place_order(log_on(account_), 1);
+  connect_options_ = {};
+  place_order(log_on(account_), 2);
+  terminals_.clear();
   stop_node(get_gateway(0));
+  run_for(35s);
+  // The log has no state of a session that cannot resume.
+  EXPECT_THAT(get_credit_account().end_causes, ElementsAre(CloseCause::kOwnerLost));
+  EXPECT_EQ(get_credit_account().spent, 2);
+  run_for(60s);
+  start_node(get_gateway(0));
+  run_for(10s);
+  EXPECT_THAT(get_credit_account().end_causes, ElementsAre(CloseCause::kOwnerLost, CloseCause::kOwnerLost));
+  expect_next_total(1003);
+}
+
+TEST_F(EndedSessionTest, ExceptionOfTheAccountDiscardsOnlyItsOwnChanges) {
+  charge_ends(CloseCause::kClosedByPeer);
+  TestTerminal& terminal = log_on(account_);
+  place_order(terminal, 1);
+  terminal.endpoint->abort(terminal.handle, {ReasonCode::kFirstApplicationCode, "logoff"});
+  run_for(5s);
+  EXPECT_THAT(get_credit_account().end_causes, testing::IsEmpty());
   expect_next_total(1002);
+}
+
+// The parameters are whether the terminal can resume, and whether the account is on another node.
+class InterruptedEndTest : public EndedSessionTest,
+                           public testing::WithParamInterface<std::tuple<bool, bool>> {};
+INSTANTIATE_TEST_SUITE_P(, InterruptedEndTest, testing::Combine(testing::Bool(), testing::Bool()));
+
+TEST_P(InterruptedEndTest, CrashAtEachStepOfAnEndRunsItsHandlersOnce) {
+  const auto [is_resumable, is_separated] = GetParam();
+  set_final_callback([](std::uint64_t& spent) { spent += 1000; });
+  for (const Duration delay : {0us, 1500us, 2500us, 3500us, 6000us, 100'000us, 255'000us, 600'000us}) {
+    SCOPED_TRACE(delay.count());
+    account_ = choose_account(0);
+    connect_options_.failover_timeout = 200ms;
+    TestTerminal* other = is_separated ? &log_on(account_) : nullptr;
+    if (!is_resumable) connect_options_ = {};
+    TestTerminal& terminal = log_on(account_);
+    place_order(terminal, 1);
+    terminal.is_cut_off = is_separated;
+    if (is_separated) run_move(get_gateway(0), {.targets = {"gateway-1"}, .timeout = 1s});
+    terminal.is_cut_off = false;
+    terminal.endpoint->abort(terminal.handle, "logoff");
+    run_for(delay);
+    terminal.is_cut_off = true;
+    start_node(get_gateway(0));
+    run_for(70s);
+    EXPECT_THAT(get_credit_account().end_causes, testing::SizeIs(1));
+    // Without a resume, the session's state is lost unless the log has it.
+    const std::uint64_t spent = get_credit_account().spent;
+    EXPECT_TRUE(spent == 1001 || (spent == 1 && !is_resumable && delay < 6ms)) << spent;
+    if (other != nullptr) log_off(*other);
+    terminals_.clear();
+  }
 }
 
 TEST_F(EndedSessionTest, ExceptionDoesNotCostOtherPlainSessionsTheirAccount) {
@@ -129,11 +189,9 @@ TEST_F(EndedSessionTest, ExceptionDoesNotCostOtherPlainSessionsTheirAccount) {
   for (TestTerminal& terminal : terminals_) terminal.write_text("order\n");
   run_for(500ms);
   int call_count = 0;
-  for (Session* session : get_gateway(0).server->find_sessions(account_)) {
-    static_cast<CreditSession*>(session)->deactivation_callback = [&](CreditAccount&) {
-      if (++call_count == 1) throw std::runtime_error("internal detail");
-    };
-  }
+  set_final_callback([&](std::uint64_t&) {
+    if (++call_count == 1) throw std::runtime_error("internal detail");
+  });
   terminals_.clear();
   wait_for_timeouts();
   run_for(5s);

@@ -105,9 +105,11 @@ TEST_F(LivenessTimeoutTest, SilentTerminalTimesOut) {
   log_on("alice").is_cut_off = true;
   run_for(6100ms);
   EXPECT_EQ(get_gateway(0).server->get_connection_count(), 0);
-  EXPECT_TRUE(get_gateway(0).probe.ends.empty());
+  EXPECT_THAT(std::exchange(get_gateway(0).probe.ends, {}),
+              ElementsAre(testing::Field(&SessionEnd::is_final, false)));
   const TimePoint start_time = now_;
   EXPECT_EQ(wait_for_end_cause(), CloseCause::kTimedOut);
+  EXPECT_TRUE(get_gateway(0).probe.ends.front().is_final);
   EXPECT_GT(now_ - start_time, ReplicatedLogConfig{}.resume_timeout - 1s);
   EXPECT_LT(now_ - start_time, ReplicatedLogConfig{}.resume_timeout + 1s);
 }

@@ -17,6 +17,8 @@ struct ApplicationProbe {
   std::vector<ActivationCause> activations;
   std::vector<SessionEnd> ends;
   std::optional<CloseCause> charged_end_cause;  // A CreditSession that ends with it spends 1000 units.
+  // The final handle_deactivation() of a CreditSession calls it with the units that its account has spent.
+  std::function<void(std::uint64_t&)> final_callback;
   std::vector<std::pair<std::string, TimePoint>> attempt_times;  // By account.
   std::vector<std::optional<HandoffOutcome>> move_outcomes;
   std::size_t overlapped_move_count = 0;

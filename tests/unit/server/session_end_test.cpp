@@ -112,6 +112,7 @@ TEST_F(SessionEndTest, EndByTheServerDoesNotWaitForADeadTerminal) {
       terminal.endpoint->abort(terminal.handle);
       expected_causes.push_back(CloseCause::kClosedLocally);
       ASSERT_EQ(list_end_causes(), expected_causes);
+      ASSERT_EQ(get_gateway(0).probe.ends.size(), expected_causes.size());
     }
   }
   run_for(95s);
@@ -170,7 +171,7 @@ class OutputAfterEndTest : public SessionEndTest,
     return *std::ranges::find_if(
         nodes_, [](const TestNode& node) { return node.server->get_connection_count() > 0; });
   }
-  void move_session() { EXPECT_EQ(run_move(find_owner()).moved_count, 1); }
+  void move_session() { EXPECT_EQ(run_control_request(find_owner(), MoveRequest{}).moved_count, 1); }
   void resume_terminal(TestTerminal& terminal) {
     run_until([&] { return terminal.resume_state != nullptr; });
     terminal.handle = terminal.endpoint->resume(*std::exchange(terminal.resume_state, nullptr));

@@ -120,8 +120,10 @@ TEST_F(SessionFailureTest, ResumableSessionThatTimesOutReturnsItsQueuedOutput) {
   run_for(2s);
   log_on("alice").is_cut_off = true;
   get_gateway(0).get_session("alice").write(std::string(60'000, 'x'));
-  run_until([&] { return !get_gateway(0).probe.ends.empty(); });
-  EXPECT_GE(get_gateway(0).probe.undelivered_output.size(), 60'000U - 4096U);
+  const ApplicationProbe& probe = get_gateway(0).probe;
+  run_until([&] { return !probe.ends.empty() && probe.ends.back().is_final; });
+  EXPECT_THAT(probe.undelivered_output.size(),
+              testing::AllOf(testing::Ge(60'000U - 4096U), testing::Le(60'000U)));
 }
 
 TEST_F(SessionFailureTest, OutputThatAResumeSendsIsNotUndelivered) {

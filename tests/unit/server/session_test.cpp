@@ -158,7 +158,7 @@ TEST_F(SessionTest, TerminalThatDoesNotReadGetsBackpressure) {
   expect_output(terminal, std::string(300'000, 'x'));
 }
 
-TEST_F(SessionTest, OutputBeyondTheLimitClosesTheConnectionAndIsReturned) {
+TEST_F(SessionTest, OutputBeyondTheLimitIsReturnedAndEndsTheSession) {
   start_cluster_with_small_buffers();
   TestTerminal& terminal = log_on("alice");
   run_for(1s);
@@ -168,7 +168,8 @@ TEST_F(SessionTest, OutputBeyondTheLimitClosesTheConnectionAndIsReturned) {
   EXPECT_EQ(session.write("y"), WriteStatus::kRejected);
   run_until([&] { return terminal.closed && !get_gateway(0).probe.ends.empty(); });
   EXPECT_EQ(terminal.closed->reason_code, ReasonCode::kBufferLimit);
-  EXPECT_EQ(get_gateway(0).probe.undelivered_output.size(), 100'001);
+  EXPECT_EQ(get_gateway(0).probe.undelivered_output, "y");
+  EXPECT_EQ(get_gateway(0).probe.ends.at(0).unsaved_size, 104'096);
 }
 
 TEST_F(SessionTest, StoppingNodeReturnsHeldOutput) {
