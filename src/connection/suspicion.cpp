@@ -21,7 +21,7 @@ std::optional<Suspicion::Query> Suspicion::poll_query(TimePoint now, const Silen
     query = {has_sent_fence_, should_back_off(silence) ? std::optional(rotation_++) : std::nullopt,
              is_confirmed() && !had_sent_fence};
     last_query_time_ = now;
-    awaited_verdict_count_ = static_cast<std::uint8_t>(silence.member_count);
+    awaited_reply_count_ = awaited_loss_count_ = static_cast<std::uint8_t>(silence.member_count);
     if (verdict_ == Verdict::kActive) verdict_ = Verdict::kNone;
   }
   is_pacing_owner_queries_ = last_query_time_ != TimePoint::min() || should_back_off(silence);
@@ -33,15 +33,16 @@ void Suspicion::handle_answering_owner() {
   false_suspicion_time_ = std::max(false_suspicion_time_, last_query_time_);
   last_query_time_ = TimePoint::min();
   deadline_ = loss_time_ = kNever;
-  awaited_verdict_count_ = 0;
+  awaited_reply_count_ = awaited_loss_count_ = 0;
   verdict_ = Verdict::kNone;
   has_sent_fence_ = is_pacing_owner_queries_ = false;
 }
 
 void Suspicion::handle_verdict(TimePoint now, Verdict verdict) {
   if (verdict == Verdict::kActive) false_suspicion_time_ = now;
+  if (awaited_reply_count_ > 0) --awaited_reply_count_;
   // The first reply alone would send all clients to the nearest member.
-  if (verdict == Verdict::kLost && awaited_verdict_count_ > 0 && --awaited_verdict_count_ == 0)
+  if (verdict == Verdict::kLost && awaited_loss_count_ > 0 && --awaited_loss_count_ == 0)
     loss_time_ = std::min(loss_time_, std::max(now, last_query_time_ + 1ns));
   if (verdict_ != Verdict::kActive) verdict_ = std::min(verdict, Verdict::kSilent);
 }
@@ -68,6 +69,8 @@ TimePoint Suspicion::get_query_time(const Silence& silence) const {
     return last_query_time_ + std::min(last_query_time_ - probe_time, kMaxQueryInterval);
   }
   if (last_query_time_ < probe_time) return probe_time;
+  // A probe is repeated only against loss.
+  if (last_query_time_ < fence_time && awaited_reply_count_ == 0) return fence_time;
   const TimePoint time =
       last_query_time_ + get_repeat_interval(silence.timeout, last_query_time_ - probe_time);
   return last_query_time_ < fence_time ? std::min(time, fence_time) : time;

@@ -50,9 +50,11 @@ class Suspicion {
   TimePoint last_query_time_ = TimePoint::min();  // In the present silence.
   TimePoint false_suspicion_time_ = TimePoint::min();
   TimePoint deadline_ = kNever;
-  TimePoint loss_time_ = kNever;            // When all members had answered one query with kLost.
-  Verdict verdict_ = Verdict::kNone;        // Never kLost. kActive prevails, and lasts until the next query.
-  std::uint8_t awaited_verdict_count_ = 0;  // The members that have not answered the last query with kLost.
+  TimePoint loss_time_ = kNever;      // When all members had answered one query with kLost.
+  Verdict verdict_ = Verdict::kNone;  // Never kLost. kActive prevails, and lasts until the next query.
+  // The replies to the last query that are outstanding, and that are not known to be kLost.
+  std::uint8_t awaited_reply_count_ = 0;
+  std::uint8_t awaited_loss_count_ = 0;
   std::uint8_t rotation_ = 0;
   bool has_sent_fence_ = false;
   bool is_pacing_owner_queries_ = false;

@@ -105,6 +105,11 @@ bool Dispatcher::should_defer_client(const IngressQueue::Classification& classif
                                            DelaySignal::kMinDelay);
 }
 
+bool Dispatcher::has_handshake_backlog() const {
+  return listener_.get_retry_backlog_time() > 0s ||
+         ingress_queue_.get_wait(TrafficClass::kNewHandshake, context_.now) > RetrySchedule::kMinDelay / 2;
+}
+
 void Dispatcher::queue_datagrams(std::span<const ReceivedDatagram> datagrams, TimePoint arrival_time) {
   while (!datagrams.empty()) {
     const std::span batch = datagrams.first(std::min(datagrams.size(), kPrefetchBatchSize));
@@ -230,9 +235,9 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
     if (!context_.early_handshakes->handle_packet(packet)) pass_to_client(packet.id.client_route, packet);
   };
   const bool is_server = context_.status_secret.has_value();
-  const auto answer_query = [&](const auto& query) {
+  const auto answer_query = [&](const auto&... arguments) {
     if (!is_server) return context_.count_drop(DropReason::kUnknownRoute);
-    status_responder_.handle_query(source, query);
+    status_responder_.handle_query(source, arguments...);
   };
   std::visit(
       Overloaded{
@@ -245,7 +250,7 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
           [&](const RetryPacket& packet) { pass_to_handshake(packet); },
           [&](const BusyPacket& packet) { pass_to_handshake(packet); },
           [&](const StatusQueryPacket& packet) { answer_query(packet); },
-          [&](const GroupQueryPacket& packet) { answer_query(packet); },
+          [&](const GroupQueryPacket& packet) { answer_query(packet, has_handshake_backlog()); },
           [&](const TakeoverQueryPacket& packet) { answer_query(packet); },
           [&](const TakeoverReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },
           [&](const GroupReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },

@@ -52,6 +52,7 @@ class Dispatcher {
                           const ReceivedDatagram& datagram);
   void handle_queued_batch(TrafficClass traffic_class, std::size_t max_count);
   IngressQueue::Classification classify_datagram(ByteView datagram) const;
+  bool has_handshake_backlog() const;
   bool should_defer_client(const IngressQueue::Classification& classification) const;
   void shed_datagram(const SocketAddress& source, ByteView datagram);
   void handle_protected_datagram(const SocketAddress& source, ByteView datagram);

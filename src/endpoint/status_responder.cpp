@@ -45,7 +45,8 @@ void StatusResponder::handle_query(const SocketAddress& source, const StatusQuer
   ++context_.statistics.status_queries_answered;
 }
 
-void StatusResponder::handle_query(const SocketAddress& source, const GroupQueryPacket& query) {
+void StatusResponder::handle_query(const SocketAddress& source, const GroupQueryPacket& query,
+                                   bool has_handshake_backlog) {
   if (context_.recorder.get_replicated_store() == nullptr)
     return context_.count_drop(DropReason::kUnknownRoute);
   if (query.kind == QueryKind::kFence)
@@ -55,7 +56,7 @@ void StatusResponder::handle_query(const SocketAddress& source, const GroupQuery
   const PendingQuery pending{source, query, *key};
   const DeliveryAnswer answer = find_answer(query.question, select_query_kind(query), query.failover_timeout);
   if (answer.state != DeliveryState::kPending || query.kind == QueryKind::kProbe)
-    return send_reply(pending, answer);
+    return send_reply(pending, answer, /*may_report_loss=*/!has_handshake_backlog);
   expire_pending_queries();
   const bool is_first = pending_queries_.insert_or_assign(get_ownership(query.question), pending).second;
   // The fence is one commit away, and a datagram is the largest cost of a query.
@@ -158,7 +159,8 @@ DeliveryAnswer StatusResponder::find_answer(const StatusQuestion& question, Quer
   return store == nullptr ? DeliveryAnswer{} : store->find_delivery(get_ownership(question), positions);
 }
 
-void StatusResponder::send_reply(const PendingQuery& pending, const DeliveryAnswer& answer) {
+void StatusResponder::send_reply(const PendingQuery& pending, const DeliveryAnswer& answer,
+                                 bool may_report_loss) {
   const GroupQueryPacket& query = pending.query;
   GroupReplyPacket reply{query.question, query.group_version, query.member_index, answer.state,
                          answer.end_offset};
@@ -166,7 +168,8 @@ void StatusResponder::send_reply(const PendingQuery& pending, const DeliveryAnsw
   if (answer.state == DeliveryState::kPending && query.failover_timeout > 0s) {
     if (store.is_owner_active(query.question.incarnation, query.failover_timeout / 3)) {
       reply.end_offset = GroupReplyPacket::kOwnerIsActive;
-    } else if (store.get_owner_silence(query.question.incarnation) >= query.failover_timeout) {
+    } else if (may_report_loss &&
+               store.get_owner_silence(query.question.incarnation) >= query.failover_timeout) {
       reply.end_offset = GroupReplyPacket::kOwnerIsLost;
     }
   }

@@ -12,7 +12,9 @@ class StatusResponder {
   StatusResponder(EndpointContext& context, ConnectionTable& table) : context_(context), table_(table) {}
 
   void handle_query(const SocketAddress& source, const StatusQueryPacket& query);
-  void handle_query(const SocketAddress& source, const GroupQueryPacket& query);
+  // With a handshake backlog, a client that failed over early would only overtake those that have waited
+  // longer.
+  void handle_query(const SocketAddress& source, const GroupQueryPacket& query, bool has_handshake_backlog);
   void handle_query(const SocketAddress& source, const TakeoverQueryPacket& query);
   // Answers the pending query about `ownership`, so that its client need not wait for a repetition.
   void handle_decision(const OwnershipId& ownership);
@@ -32,7 +34,7 @@ class StatusResponder {
   QueryKind select_query_kind(const GroupQueryPacket& query) const;
   ServerConnection* find_owner(const StatusQuestion& question) const;
   DeliveryAnswer find_answer(const StatusQuestion& question, QueryKind kind, Duration failover_timeout = {});
-  void send_reply(const PendingQuery& pending, const DeliveryAnswer& answer);
+  void send_reply(const PendingQuery& pending, const DeliveryAnswer& answer, bool may_report_loss = false);
   // Returns false, and sends nothing, while the result is pending.
   bool try_answer_takeover(const PendingTakeover& pending);
   void expire_pending_queries();

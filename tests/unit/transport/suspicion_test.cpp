@@ -81,10 +81,11 @@ TEST_F(SuspicionTest, FenceFollowsTheProbeIfAllMembersHaveLostTheOwner) {
 }
 
 TEST_F(SuspicionTest, FenceWaitsForTheTimeoutUnlessAllMembersHaveLostTheOwner) {
-  for (const auto& verdicts : std::vector<std::vector<Suspicion::Verdict>>{{kLost}, {kLost, kSilent}}) {
-    EXPECT_THAT(run_silence(399ms, 0s, verdicts), ElementsAre("200 all", "300 all"));
-    EXPECT_FALSE(suspicion_.is_confirmed());
-  }
+  EXPECT_THAT(run_silence(401ms, 0s, {kLost, kSilent}), ElementsAre("200 all", "400 all"));
+}
+
+TEST_F(SuspicionTest, ProbeIsRepeatedUntilAllMembersHaveAnswered) {
+  EXPECT_THAT(run_silence(401ms, 0s, {kLost}), ElementsAre("200 all", "300 all", "400 all"));
 }
 
 }  // namespace
