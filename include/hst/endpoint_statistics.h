@@ -47,6 +47,8 @@ struct EndpointStatistics {
   std::uint64_t record_count = 0;  // Also handshakes, peer links and closed connections that still answer.
   std::uint64_t peer_link_count = 0;
   std::uint64_t buffered_bytes = 0;
+  // The output of resumable connections in the memory of all members. It counts towards max_buffered_bytes.
+  std::uint64_t replicated_output_bytes = 0;
 
   std::uint64_t get_drop_count(DropReason reason) const { return drops[static_cast<std::size_t>(reason)]; }
 };

@@ -242,6 +242,7 @@ class ReplicatedLog final : public ReplicatedStore {
   void locate_log(Incarnation log, std::uint64_t group_version) override;
   bool is_owner_active(Incarnation log, Duration max_age) const override;
   Duration get_owner_silence(Incarnation log) const override;
+  std::size_t get_retained_output_size() const override;
   ResumeResult request_resume(const ResumeRequest& request) override;
   TakeoverResult request_takeover(const TakeoverRequest& request) override;
 

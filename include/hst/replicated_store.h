@@ -174,6 +174,15 @@ class PeerNetwork {
   virtual void send_background_message(PeerLinkId link, Bytes message) = 0;
   // The bytes of those messages that still wait. get_backlog_size() excludes them.
   virtual std::size_t get_background_backlog_size(PeerLinkId link) const = 0;
+  struct BackgroundTurn {
+    std::size_t size = 0;
+    Duration delay{};  // Until the sender may take its next turn.
+  };
+  // For background data that must keep its order with other messages: charges one turn of the background
+  // rate, whose bytes the caller then passes to send_message().
+  virtual BackgroundTurn take_background_turn(PeerLinkId /*link*/, std::size_t max_size) {
+    return {max_size};
+  }
   // For how long the other server has been silent on `link`, given a request that has been unanswered for
   // `request_age`. Zero while its other packets, or its recent delays, explain the wait.
   virtual Duration get_silence(PeerLinkId /*link*/, Duration request_age) const { return request_age; }
@@ -224,6 +233,8 @@ class ReplicatedStore : public DeliveryStore {
   virtual bool is_owner_active(Incarnation /*log*/, Duration /*max_age*/) const { return false; }
   // How long the owner of that log has left this node's request unanswered.
   virtual Duration get_owner_silence(Incarnation /*log*/) const { return {}; }
+  // The committed output that this node's log keeps for resumes, in the memory of each member.
+  virtual std::size_t get_retained_output_size() const { return 0; }
   // Fences the predecessor and commits its successor. Of all granted requests for one predecessor, at most
   // one ever has a committed activation. Idempotent.
   virtual ResumeResult request_resume(const ResumeRequest& request) = 0;

@@ -35,7 +35,7 @@ struct ServerSettings {
   // A gateway rejects further logons of the account. It never refuses a move or a resume for this reason.
   std::size_t max_account_connections = 4096;
   // Like EndpointConfig::max_buffered_bytes, for the connections of one account.
-  std::size_t max_account_buffered_bytes = std::size_t{256} << 20;
+  std::size_t max_account_buffered_bytes = std::size_t{64} << 20;
   // How long a gateway keeps a session whose account belongs on another reachable gateway.
   Duration convergence_delay = std::chrono::seconds{3};
   // Like a terminal's failover_timeout, for an account whose owner does not answer a message.

@@ -107,6 +107,7 @@ class MonitoredReplicatedStore final : public MonitoredStore<ReplicatedStore> {
     store_.locate_log(log, group_version);
   }
   Duration get_owner_silence(Incarnation log) const override { return store_.get_owner_silence(log); }
+  std::size_t get_retained_output_size() const override { return store_.get_retained_output_size(); }
   bool is_owner_active(Incarnation log, Duration max_age) const override {
     return store_.is_owner_active(log, max_age);
   }

@@ -65,6 +65,8 @@ struct EndpointContext {
   TicketIssuer get_ticket_issuer(bool is_recorded) const;
   // Null unless the store is replicated.
   const LogGroup* find_local_group() const;
+  // Each node is a member of as many logs as its own has members, so this bounds every node's memory.
+  void reserve_output_copies() { application.budget.quota.reserved = recorder.get_output_copy_size(); }
   // A ticket must name the members that can answer for it.
   bool can_issue_tickets() const { return find_local_group() == nullptr || find_local_group()->version > 0; }
   bool is_recorded_client(const PeerIdentity& client) const {

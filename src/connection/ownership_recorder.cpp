@@ -46,12 +46,13 @@ void OwnershipRecorder::record_output(ByteView data) {
   const StreamOffset offset{unsaved.end.get_value() - data.size()};
   append_record(OutputRecord{unsaved.begin, offset, data, output.is_finished()}, data.size());
   is_state_current_ = false;
-  has_large_output_ = unsaved.get_size() >= kMinLargeOutputSize;
+  recorded_output_size_ = static_cast<std::uint32_t>(unsaved.get_size());
 }
 
 void OwnershipRecorder::record_saved_output() {
-  if (!has_large_output_ || !is_state_current_ ||
-      stream_.get_send_buffer().get_unsaved_range().get_size() > 0)
+  // The members' copies count towards max_buffered_bytes, so they follow a slow reader too.
+  if (recorded_output_size_ < kMinLargeOutputSize || !is_state_current_ ||
+      stream_.get_send_buffer().get_unsaved_range().get_size() > recorded_output_size_ / 2)
     return;
   record_output({});
   record_unchanged_state();

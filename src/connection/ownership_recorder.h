@@ -60,10 +60,10 @@ class OwnershipRecorder {
   Recorder& recorder_;
   const Stream& stream_;
   const ConnectionEpoch ownership_;
+  std::uint32_t recorded_output_size_ = 0;  // What the members hold.
   const bool is_resumable_;
   const bool allows_takeover_;  // The row names the target of a handoff, also without an open session.
   bool is_state_current_ = false;
-  bool has_large_output_ = false;  // The members hold at least kMinLargeOutputSize.
   bool has_ended_session_ = false;
   bool is_only_sending_ = false;           // After record_session_end().
   bool has_client_closed_ = false;         // During a handoff.

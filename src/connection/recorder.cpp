@@ -27,6 +27,7 @@ void Recorder::append_record(const DeliveryRecord& record) {
 void Recorder::append_record(const OwnershipRecord& record, std::size_t payload_size) {
   replicated_store_->append_ownership_record(record);
   open_size_ += kRecordOverhead + payload_size;
+  if (std::holds_alternative<OutputRecord>(record.details)) open_output_size_ += payload_size;
 }
 
 BatchNumber Recorder::hold_output(const HeldOutput& output) {
@@ -52,7 +53,8 @@ void Recorder::submit_batch(TimePoint now) {
   } else {
     pacer_.discard_batch();
   }
-  batches_.push_back({submitted_position_, open_size_, now});
+  batches_.push_back({submitted_position_, open_size_, now, open_output_size_});
+  submitted_output_size_ += std::exchange(open_output_size_, 0);
   submitted_size_ += std::exchange(open_size_, 0);
 }
 
@@ -60,11 +62,17 @@ void Recorder::poll_commits(TimePoint now) {
   committed_position_ = store_->poll_committed_position();
   for (; !batches_.empty() && batches_.front().position <= committed_position_; batches_.pop_front()) {
     submitted_size_ -= batches_.front().size;
+    submitted_output_size_ -= batches_.front().output_size;
     if (batches_.front().size > 0) {
       --uncommitted_count_;
       backlog_.add_commit(now, now - batches_.front().submit_time);
     }
     committed_batch_ = BatchNumber{committed_batch_.get_value() + 1};
+  }
+  if (replicated_store_ != nullptr) {
+    retained_output_size_ = replicated_store_->get_retained_output_size();
+    const LogGroup* group = replicated_store_->find_group(replicated_store_->get_incarnation());
+    member_count_ = group != nullptr ? group->members.size() : 0;
   }
   isolation_time_ = can_commit() ? kNever : std::min(isolation_time_, now);
 }

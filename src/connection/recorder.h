@@ -69,6 +69,10 @@ class Recorder {
     return batches_.empty() ? 0s : backlog_.get_lag(now, now - batches_.front().submit_time);
   }
   std::uint64_t get_committed_position() const { return committed_position_; }
+  // The output of resumable connections, times the members that keep it until its client has saved it.
+  std::size_t get_output_copy_size() const {
+    return member_count_ * (retained_output_size_ + submitted_output_size_ + open_output_size_);
+  }
   // Null unless the store is replicated.
   ReplicatedStore* get_replicated_store() const { return replicated_store_; }
 
@@ -80,6 +84,7 @@ class Recorder {
     std::uint64_t position;
     std::size_t size;
     TimePoint submit_time;
+    std::size_t output_size;
   };
   struct Hold {
     BatchNumber batch;
@@ -104,6 +109,10 @@ class Recorder {
   std::uint64_t submitted_position_ = 0;
   std::size_t open_size_ = 0;
   std::size_t submitted_size_ = 0;
+  std::size_t open_output_size_ = 0;
+  std::size_t submitted_output_size_ = 0;
+  std::size_t retained_output_size_ = 0;
+  std::size_t member_count_ = 0;
   TimePoint isolation_time_ = kNever;
   bool is_stalled_ = false;
 };

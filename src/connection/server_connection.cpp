@@ -377,6 +377,7 @@ void ServerConnection::record_input(OffsetRange range, ByteView payload) {
 
 void ServerConnection::record_output(ByteView data) {
   if (ownership_recorder_) ownership_recorder_->record_output(data);
+  context_.reserve_output_copies();
   hold_output();
 }
 

@@ -101,6 +101,10 @@ class PeerTable {
   std::size_t get_background_backlog_size(const Peer& peer) const {
     return peer.link_ ? network_->get_background_backlog_size(peer.link_->get_id()) : 0;
   }
+  // Requires is_connected().
+  PeerNetwork::BackgroundTurn take_background_turn(const Peer& peer, std::size_t max_size) {
+    return network_->take_background_turn(peer.link_->get_id(), max_size);
+  }
   // Does nothing while the previous ping is unanswered, or younger than `min_interval`.
   void send_ping(Peer& peer, Duration min_interval);
   // A peer's silence is measured only while it is monitored in every tick, or probed.

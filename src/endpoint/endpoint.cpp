@@ -319,6 +319,7 @@ bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {
 const EndpointStatistics& Endpoint::get_statistics() const {
   core::EndpointContext& context = implementation_->get_context();
   context.statistics.buffered_bytes = context.application.budget.quota.used;
+  context.statistics.replicated_output_bytes = context.application.budget.quota.reserved;
   return context.statistics;
 }
 

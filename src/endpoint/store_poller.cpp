@@ -30,6 +30,7 @@ void StorePoller::submit_due_batch() {
 void StorePoller::poll_store() {
   context_.is_store_poll_due = false;
   context_.recorder.poll_commits(context_.now);
+  context_.reserve_output_copies();
   // A fence voids records that the committed position has passed, so it applies first.
   while (const auto notice = replicated_store_ == nullptr ? std::nullopt : replicated_store_->poll_notice())
     handle_notice(*notice);

@@ -44,6 +44,7 @@ class HeldLog {
   // Whether the record has a later generation. The copy then only learns of commits.
   bool is_superseded() const { return record_writer_.is_superseded(get_generation()); }
   RecordWriter& get_record_writer() { return record_writer_; }
+  const StateSender& get_state_sender() const { return state_sender_; }
   bool is_owner_reachable() const { return owner_monitor_.is_reachable(); }
   bool is_owner_active(Duration max_age) const { return owner_monitor_.is_active(max_age); }
   // Whether it has been sealed for answer_retention, all its accounts have left and all its sessions have

@@ -16,6 +16,7 @@ void SlowMemberDetector::observe_members(const HeldLog& log, TimePoint now) {
   const Replica& replica = log.get_replica();
   const bool is_new_generation =
       std::exchange(generation_, log.get_generation().number) != log.get_generation().number;
+  const TimePoint previous_time = std::exchange(observation_time_, now);
   auto previous_members = std::exchange(members_, {});
   for (std::size_t slot = kOwnerSlot + 1; leader && slot < group.get_member_count(); ++slot) {
     if (group.get_member_state(slot) != LogMemberState::kCurrent) continue;
@@ -35,6 +36,8 @@ void SlowMemberDetector::observe_members(const HeldLog& log, TimePoint now) {
     if (synced_index >= member.awaited_index) {
       member.awaited_index = replica.get_commit_index();
       member.wait_start_time = now;
+    } else if (log.get_state_sender().is_yielding(group.get_member(slot))) {
+      member.wait_start_time += now - previous_time;
     }
     // If this node's uplink or the size of its state is the cause, each replacement is as slow, and adds a
     // state transfer to the load. The timeout therefore doubles with each of them.

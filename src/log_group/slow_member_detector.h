@@ -34,6 +34,7 @@ class SlowMemberDetector {
 
   const Duration member_timeout_;
   std::uint64_t generation_ = 0;
+  TimePoint observation_time_;
   std::map<std::string, MemberProgress> members_;
   std::map<std::string, TimePoint> hold_down_end_times_;
 };

@@ -65,6 +65,7 @@ std::optional<Command> OwnershipTable::apply_entry(const storage::EntryView& ent
 
 void OwnershipTable::restore_row(const OwnershipKey& key, OwnershipRow row) {
   if (row.is_fenced) ++fenced_row_count_;
+  if (row.state) output_size_ += row.state->get_output_size();
   if (row.has_ended()) ended_rows_.emplace(row.end_index, key);
   if (row.has_open_session() && (row.has_ended() || is_sealed())) interrupted_sessions_.push_back(key);
   index_account(key, row);
@@ -72,7 +73,10 @@ void OwnershipTable::restore_row(const OwnershipKey& key, OwnershipRow row) {
 }
 
 void OwnershipTable::extend_row(const OwnershipKey& key, StateField field, ByteView data) {
-  if (const OwnershipRow* row = find_row(key); row && row->state) row->state->extend_field(field, data);
+  const OwnershipRow* row = find_row(key);
+  if (!row || !row->state) return;
+  row->state->extend_field(field, data);
+  if (field == StateField::kOutput) output_size_ += data.size();
 }
 
 void OwnershipTable::erase_row(OwnershipKey key) {
@@ -132,7 +136,10 @@ void OwnershipTable::apply_record(std::uint64_t index, const OwnershipRecord& re
                    }
                  },
                  [&](const OutputRecord& output) {
-                   if (row.state) row.state->apply_output(output);
+                   if (!row.state) return;
+                   output_size_ -= row.state->get_output_size();
+                   row.state->apply_output(output);
+                   output_size_ += row.state->get_output_size();
                  },
                  [&](const StateRecord& state) {
                    // The final state of a session that could not be resumed.
@@ -202,6 +209,7 @@ void OwnershipTable::index_account(const OwnershipKey& key, const OwnershipRow& 
 void OwnershipTable::remove_state(const OwnershipKey& key, OwnershipRow& row) {
   if (key.connection == kAccountConnection && row.state)
     account_rows_.erase({std::string{decode_account_name(*row.state)}, key.epoch});
+  if (row.state) output_size_ -= row.state->get_output_size();
   row.state.reset();
 }
 

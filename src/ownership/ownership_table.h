@@ -64,6 +64,8 @@ class OwnershipTable {
     return header_.seal ? std::optional(header_.seal->end_index) : std::nullopt;
   }
   bool has_rows() const { return rows_.get_size() > 0; }
+  // Of all rows' states.
+  std::size_t get_output_size() const { return output_size_; }
   bool has_fenced_rows() const { return fenced_row_count_ > 0; }
   bool has_open_rows() const { return rows_.get_size() > ended_rows_.size(); }
   bool has_ended_rows() const { return !ended_rows_.empty(); }
@@ -110,6 +112,7 @@ class OwnershipTable {
   AccountRows account_rows_;
   absl::btree_set<std::pair<std::uint64_t, OwnershipKey>> ended_rows_;  // With their end_index.
   std::size_t fenced_row_count_ = 0;
+  std::size_t output_size_ = 0;
   std::deque<OwnershipKey> interrupted_sessions_;
   std::shared_ptr<RowMap::Scan> seal_scan_;  // The rows whose sessions the seal has interrupted.
 };

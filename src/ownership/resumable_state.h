@@ -59,6 +59,7 @@ class ResumableState {
   Image to_image() const;
   std::vector<Extension> list_extensions() const;
   void extend_field(StateField field, ByteView data) { (this->*get_member(field)).append_bytes(data); }
+  std::size_t get_output_size() const { return output_.get_size(); }
   std::size_t get_size() const { return output_.get_size() + checkpoint_.get_size() + changes_.get_size(); }
   std::uint32_t get_state_version() const { return state_version_; }
   Bytes copy_checkpoint() const { return checkpoint_.copy_bytes(); }

@@ -27,22 +27,41 @@ void StateSender::run_update(OwnershipTable& table, Consensus& consensus) {
     transfer = advance_transfer(*transfer, consensus) ? std::next(transfer) : transfers_.erase(transfer);
 }
 
+bool StateSender::is_yielding(const Peer& peer) const {
+  return std::ranges::any_of(
+      transfers_, [&](const Transfer& transfer) { return &transfer.peer == &peer && transfer.is_yielding; });
+}
+
+bool StateSender::can_commit_without_transfers(Consensus& consensus) const {
+  return consensus.find_leader() && consensus.get_group().has_usable_quorum([&](const Peer& peer) {
+    return std::ranges::none_of(transfers_,
+                                [&](const Transfer& transfer) { return &transfer.peer == &peer; });
+  });
+}
+
 bool StateSender::advance_transfer(Transfer& transfer, Consensus& consensus) {
   PeerTable& peers = context_.peers;
   const std::optional<std::size_t> slot = consensus.get_group().find_slot(transfer.peer);
   if (!slot || !peers.is_connected(transfer.peer) || transfer.pass.has_overflowed()) return false;
   if (!context_.schedule.poll_deadline(transfer.next_part_time)) return true;
-  transfer.next_part_time = context_.schedule.get_time() + kPartInterval;
+  auto& parts = transfer.unconfirmed_parts;
+  for (; !parts.empty() && !peers.is_in_backlog(transfer.peer, parts.front().first); parts.pop_front())
+    transfer.unconfirmed_size -= parts.front().second;
+  // A turn limits only the rows. The pass adds the new entries to each part, so it cannot overflow for that.
+  const std::size_t max_size = get_part_size(cache_size_);
+  PeerNetwork::BackgroundTurn turn{transfer.unconfirmed_size < kMaxUnconfirmedPartCount * max_size ? max_size
+                                                                                                   : 0};
+  if (turn.size > 0 && can_commit_without_transfers(consensus))
+    turn = peers.take_background_turn(transfer.peer, max_size);
+  transfer.is_yielding = turn.size > 0 && turn.size < max_size;
+  transfer.next_part_time = context_.schedule.get_time() + std::max(kPartInterval, turn.delay);
   context_.schedule.request_update_at(transfer.next_part_time);
-  std::deque<SendPosition>& parts = transfer.unconfirmed_parts;
-  while (!parts.empty() && !peers.is_in_backlog(transfer.peer, parts.front())) parts.pop_front();
-  if (parts.size() >= kMaxUnconfirmedPartCount) return true;
+  if (turn.size == 0) return true;
 
   const Replica& replica = consensus.get_group().get_replica();
-  peers.send_message(transfer.peer,
-                     StatePart{replica.get_generation().log, transfer.id, transfer.part_count++,
-                               transfer.pass.take_part(get_part_size(cache_size_))});
-  parts.push_back(peers.get_send_position(transfer.peer));
+  peers.send_message(transfer.peer, StatePart{replica.get_generation().log, transfer.id,
+                                              transfer.part_count++, transfer.pass.take_part(turn.size)});
+  transfer.unconfirmed_size += parts.emplace_back(peers.get_send_position(transfer.peer), turn.size).second;
   if (!transfer.pass.is_finished()) return true;
   consensus.finish_transfer(*slot);
   has_skipped_ |= replica.get_first_index() > replica.get_begin_index();

@@ -24,6 +24,8 @@ class StateSender {
   void abandon_transfers() { transfers_.clear(); }
   // Starts the transfers that `consensus` has requested, and sends the parts that are due.
   void run_update(OwnershipTable& table, Consensus& consensus);
+  // Whether the background rate, and not `peer`, limits a transfer to it.
+  bool is_yielding(const Peer& peer) const;
   // Whether a receiver has got only a part of the open generation since the last call.
   bool take_skip() { return std::exchange(has_skipped_, false); }
 
@@ -37,9 +39,13 @@ class StateSender {
     TablePass pass;
     std::uint64_t part_count = 0;
     TimePoint next_part_time = TimePoint::min();
-    std::deque<SendPosition> unconfirmed_parts;
+    std::deque<std::pair<SendPosition, std::size_t>> unconfirmed_parts;  // Each one's end and size.
+    std::size_t unconfirmed_size = 0;
+    bool is_yielding = false;
   };
 
+  // Otherwise orders or failovers wait for a transfer, which therefore is no background traffic.
+  bool can_commit_without_transfers(Consensus& consensus) const;
   // Returns whether the transfer continues.
   bool advance_transfer(Transfer& transfer, Consensus& consensus);
 

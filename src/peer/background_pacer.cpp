@@ -16,10 +16,20 @@ constexpr double kDecreaseGain = 0.75;
 constexpr double kMinBackgroundRate = 500e3;
 constexpr double kMinPeakShare = 1.0 / 16;
 constexpr Duration kPeakHalfLife = 10s;
+// Without a standing queue in the network, the minimum is this multiple of the other bytes that the endpoint
+// receives. Those include the growth of its logs, so a backlog also ends on saturated cores.
+constexpr double kMinInputShare = 1.25;
+constexpr Duration kInputHalfLife = 250ms;
+// A process that waits for a core causes such delays too, but not in every sample for that long.
+constexpr Duration kMinNetworkQueueDelay = 12ms;
+constexpr Duration kMinNetworkQueueDuration = 100ms;
+// Each attempt to reach that share on a full uplink builds such a queue again.
+constexpr Duration kShareRetryDelay = 10s;
 // After a pause of this length, the rate is measured again.
 constexpr Duration kMaxIdleTime = 1s;
 // An order waits for at most one turn.
 constexpr Duration kTurnDuration = 1ms;
+constexpr Duration kMaxLateTurnDuration = 32ms;  // Several time slices of other processes.
 constexpr std::size_t kMinBackgroundTurnSize = 4 * kBaseDatagramSize;
 // A sender with this much is limited by its own path or receiver.
 constexpr std::size_t kMaxUnsentSize = 128 << 10;
@@ -40,8 +50,8 @@ std::size_t BackgroundPacer::acquire_bytes(Connection& connection, std::size_t s
       granted_size = std::min(usable_size, grant->second);
       if ((grant->second -= granted_size) == 0) grants_.erase(grant);
     } else if (waiters_.empty() && context_.now >= send_time_) {
-      granted_size = std::min(usable_size, get_turn_size());
-      charge_bytes(granted_size);
+      granted_size = std::min(usable_size, get_turn_size(kTurnDuration));
+      charge_bytes(granted_size, kTurnDuration);
     }
     if (granted_size < usable_size) {
       interval_.is_rate_limited = true;
@@ -50,6 +60,16 @@ std::size_t BackgroundPacer::acquire_bytes(Connection& connection, std::size_t s
   }
   if (granted_size < size) (void)connection.request_writable();
   return granted_size;
+}
+
+PeerNetwork::BackgroundTurn BackgroundPacer::take_turn(Connection& connection, std::size_t max_size) {
+  update_rate();
+  measure_progress(connection.get_handle(), connection.get_stream());
+  if (connection.get_stream().get_send_buffer().get_unsent_range().get_size() >= kMaxUnsentSize)
+    return {0, kTurnDuration};
+  interval_.is_rate_limited = true;
+  const std::size_t size = charge_awaited_turn(max_size);
+  return {size, std::max(send_time_, context_.now) - context_.now};
 }
 
 void BackgroundPacer::grant_due_turns() {
@@ -65,7 +85,7 @@ void BackgroundPacer::grant_due_turns() {
       grants_.erase(handle);
       continue;
     }
-    charge_bytes(grants_[handle] = get_turn_size());
+    grants_[handle] = charge_awaited_turn(kMaxUnsentSize);
     (void)connection->request_writable();
     connection->handle_capacity_growth();
     context_.schedule(handle);
@@ -79,8 +99,13 @@ void BackgroundPacer::measure_progress(ConnectionHandle handle, const Stream& st
   if (progress.saved_offset == earlier_offset) return;  // The latest RTT may be stale.
   interval_.delivered_size += progress.saved_offset - earlier_offset;
   const Duration base_rtt = stream.get_min_rtt();
-  const Duration delay = std::max({stream.get_latest_rtt() - base_rtt - base_rtt / 8,
-                                   stream.get_peer_queue_delay(), context_.queue_delay});
+  const Duration rtt_excess = stream.get_latest_rtt() - base_rtt - base_rtt / 8;
+  const Duration network_delay = rtt_excess - stream.get_peer_queue_delay() - context_.queue_delay;
+  network_queue_time_ =
+      network_delay < kMinNetworkQueueDelay ? kNever : std::min(network_queue_time_, context_.now);
+  if (network_queue_time_ <= context_.now - kMinNetworkQueueDuration)
+    share_start_time_ = context_.now + kShareRetryDelay;
+  const Duration delay = std::max({rtt_excess, stream.get_peer_queue_delay(), context_.queue_delay});
   if (delay >= interval_.min_delay) return;
   interval_.min_delay = delay;
   interval_.rtt = stream.get_latest_rtt();
@@ -91,7 +116,9 @@ void BackgroundPacer::update_rate() {
   const bool is_idle = elapsed_time > kMaxIdleTime + 2 * interval_.rtt;
   // A change of the rate shows in the samples one RTT later.
   if (!is_idle && (interval_.delivered_size == 0 || elapsed_time < kMinRateInterval + interval_.rtt)) return;
-  const Interval interval = std::exchange(interval_, {.start_time = context_.now});
+  const std::uint64_t input_size = context_.statistics.bytes_received - background_input_size_;
+  const Interval interval = std::exchange(interval_, {context_.now, input_size});
+  const double previous_rate = rate_;
   absl::erase_if(progress_,
                  [&](const auto& entry) { return context_.now - entry.second.time > kMaxIdleTime; });
   const double delivery_rate =
@@ -109,17 +136,35 @@ void BackgroundPacer::update_rate() {
     const double gain = is_starting_ ? 2 : kIncreaseGain;
     rate_ = std::clamp(gain * kIncreaseGain * delivery_rate, rate_, gain * rate_);
   }
-  rate_ = std::max({rate_, kMinBackgroundRate, kMinPeakShare * peak_rate_});
+  const double input_rate =
+      (static_cast<double>(input_size) - static_cast<double>(interval.start_input_size)) /
+      FractionalSeconds{elapsed_time}.count();
+  input_rate_ =
+      std::lerp(input_rate, input_rate_, std::exp2(-FractionalSeconds{elapsed_time} / kInputHalfLife));
+  // The rate approaches that share no faster than it grows otherwise.
+  const double min_rate = is_idle || context_.now < share_start_time_
+                              ? 0
+                              : std::min(kMinInputShare * input_rate_,
+                                         (network_queue_time_ == kNever ? kIncreaseGain : 1) * previous_rate);
+  rate_ = std::max({rate_, min_rate, kMinBackgroundRate, kMinPeakShare * peak_rate_});
 }
 
-std::size_t BackgroundPacer::get_turn_size() const {
-  const double size = rate_ * FractionalSeconds{kTurnDuration}.count();
+std::size_t BackgroundPacer::get_turn_size(Duration duration) const {
+  const double size = rate_ * FractionalSeconds{duration}.count();
   return std::clamp(static_cast<std::size_t>(size), kMinBackgroundTurnSize, kMaxUnsentSize);
 }
 
-void BackgroundPacer::charge_bytes(std::size_t size) {
-  // A loop that wakes up late may catch up by one turn.
-  send_time_ = std::max(send_time_, context_.now - kTurnDuration) +
+// The orders of a loop that wakes up late have waited as long as the longer turn takes.
+std::size_t BackgroundPacer::charge_awaited_turn(std::size_t max_size) {
+  const Duration duration = context_.now - std::clamp(send_time_, context_.now - kMaxLateTurnDuration,
+                                                      context_.now - kTurnDuration);
+  const std::size_t size = std::min(max_size, get_turn_size(duration));
+  charge_bytes(size, duration);
+  return size;
+}
+
+void BackgroundPacer::charge_bytes(std::size_t size, Duration max_credit) {
+  send_time_ = std::max(send_time_, context_.now - max_credit) +
                std::chrono::ceil<Duration>(FractionalSeconds{static_cast<double>(size) / rate_});
 }
 

@@ -260,6 +260,11 @@ std::size_t PeerRouter::get_background_backlog_size(PeerLinkId link) const {
   return peer_link == nullptr ? 0 : peer_link->get_background_backlog_size();
 }
 
+PeerNetwork::BackgroundTurn PeerRouter::take_background_turn(PeerLinkId link, std::size_t max_size) {
+  if (find_link(link) == nullptr) return {};
+  return background_pacer_.take_turn(*table_.find(ConnectionHandle{link.get_value()}), max_size);
+}
+
 Duration PeerRouter::get_silence(PeerLinkId link, Duration request_age) const {
   const PeerLink* peer_link = find_link(link);
   return peer_link == nullptr ? request_age : peer_link->get_silence(request_age);
@@ -324,6 +329,7 @@ void PeerRouter::handle_event(const Event& event) {
 void PeerRouter::dispatch_message(ConnectionHandle link, const std::shared_ptr<Peer>& peer,
                                   const PeerMessage& message) {
   if (const auto* part = std::get_if<BackgroundMessage>(&message.body)) {
+    background_pacer_.count_background_input(part->data.size());
     const auto data = peer->control_link ? peer->control_link->add_background_part(*part) : std::nullopt;
     if (data) dispatch_message(link, peer, {.body = StoreMessage{*data}});
     return;

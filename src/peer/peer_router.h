@@ -44,6 +44,7 @@ class PeerRouter final : public PeerNetwork {
   std::size_t get_backlog_size(PeerLinkId link) const override;
   void send_background_message(PeerLinkId link, Bytes message) override;
   std::size_t get_background_backlog_size(PeerLinkId link) const override;
+  BackgroundTurn take_background_turn(PeerLinkId link, std::size_t max_size) override;
   Duration get_silence(PeerLinkId link, Duration request_age) const override;
 
  private:

@@ -576,6 +576,11 @@ Duration ReplicatedLog::get_owner_silence(Incarnation log) const {
   return held_log ? implementation_->peers.get_silence(held_log->get_group().get_member(kOwnerSlot)) : 0s;
 }
 
+std::size_t ReplicatedLog::get_retained_output_size() const {
+  const HeldLog* log = implementation_->owner.find_log();
+  return log ? log->get_table().get_output_size() : 0;
+}
+
 TakeoverResult ReplicatedLog::request_takeover(const TakeoverRequest& request) {
   return implementation_->takeovers.request_takeover(request);
 }

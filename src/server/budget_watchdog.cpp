@@ -47,7 +47,8 @@ std::map<ConnectionHandle, BudgetWatchdog::Stall> BudgetWatchdog::list_stalls() 
   // Avoids the scan in normal operation. A buffer can be blocked slightly below the limit.
   const std::size_t limit =
       std::min(context_.endpoint_config.max_buffered_bytes, context_.settings.max_account_buffered_bytes);
-  if (endpoint.get_statistics().buffered_bytes < limit / 2) return {};
+  const EndpointStatistics& statistics = endpoint.get_statistics();
+  if (statistics.buffered_bytes + statistics.replicated_output_bytes < limit / 2) return {};
   if (endpoint.is_delivery_stalled()) return {};  // Every session waits for the log.
   std::vector<const SessionHost*> exempt_hosts;
   std::set<AccountKey> blocked_accounts;

@@ -89,6 +89,9 @@ void collect_transport_metrics(MetricWriter& writer, const EndpointStatistics& s
                      statistics.status_queries_answered);
   writer.write_value("hst_peer_links", "Links to other nodes.", statistics.peer_link_count);
   writer.write_value("hst_buffered_bytes", "Bytes in stream buffers.", statistics.buffered_bytes);
+  writer.write_value("hst_replicated_output_bytes",
+                     "Bytes of unsaved replies in all members of this node's log.",
+                     statistics.replicated_output_bytes);
 }
 
 void collect_replication_metrics(MetricWriter& writer, const ReplicationStatus& status) {

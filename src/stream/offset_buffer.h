@@ -21,6 +21,7 @@ struct BufferQuota {
 
   std::size_t limit = SIZE_MAX;
   std::size_t used = 0;
+  std::size_t reserved = 0;  // For copies of the bytes outside the buffers.
   // One buffer of each direction may exceed the limit, until it has shrunk back to `end_size`. With a common
   // exemption, a session that must reply before it consumes its order would wait for itself.
   struct Exemption {
@@ -29,7 +30,7 @@ struct BufferQuota {
   };
   std::array<Exemption, 2> exemptions{};  // By OffsetBuffer::Direction.
 
-  std::size_t get_free_size() const { return limit - std::min(used, limit); }
+  std::size_t get_free_size() const { return limit - std::min(used + reserved, limit); }
   // The size to which a buffer of `size` bytes may grow.
   std::size_t get_allowed_size(std::size_t size) const {
     return std::max(kGuaranteedSize, size + std::min(kMaxBufferSize, get_free_size()));

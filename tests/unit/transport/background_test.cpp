@@ -19,7 +19,7 @@ struct BackgroundTest : EndpointPair {
     order_latencies.clear();
     for (const TimePoint end_time = now + duration; now < end_time; now += kStep) {
       run_client();
-      run_server();
+      if (now.time_since_epoch() % server_interval == 0s) run_server();
     }
     std::ranges::sort(order_latencies);
   }
@@ -48,6 +48,7 @@ struct BackgroundTest : EndpointPair {
   // After its first write, a backlog continues only on Writable.
   void run_server() {
     server.advance_time(now);
+    send_foreign_datagrams();
     for (; started_count < kReaderCount; ++started_count) write_backlog(server_handles[1 + started_count]);
     while (const std::optional<Event> event = server.poll_event()) {
       if (std::holds_alternative<Writable>(event->details)) write_backlog(event->handle);
@@ -57,6 +58,16 @@ struct BackgroundTest : EndpointPair {
       idle_time = std::max(idle_time, now) + transmit->size * Duration{1s} / uplink_rate;
       uplink.emplace_back(idle_time + foreign_queue_delay,
                           Bytes(buffer.begin(), buffer.begin() + std::ptrdiff_t(transmit->size)));
+    }
+  }
+
+  // Other traffic of the server, which also takes its share of the uplink.
+  void send_foreign_datagrams() {
+    foreign_credit += foreign_rate * kStep / 1s;
+    const Bytes datagram(1000);
+    for (; foreign_credit >= datagram.size(); foreign_credit -= datagram.size()) {
+      server.handle_datagram(address, datagram);
+      idle_time = std::max(idle_time, now) + datagram.size() * Duration{1s} / uplink_rate;
     }
   }
 
@@ -73,6 +84,9 @@ struct BackgroundTest : EndpointPair {
   const Bytes backlog = Bytes(kSendBufferSize + 1);
   std::size_t uplink_rate = 6'250'000;  // In bytes per second.
   Duration foreign_queue_delay{};
+  Duration server_interval = kStep;
+  std::size_t foreign_rate = 0;
+  std::size_t foreign_credit = 0;
   std::deque<std::pair<TimePoint, Bytes>> uplink;
   TimePoint idle_time;
   std::size_t started_count = 0;
@@ -105,6 +119,31 @@ TEST_F(BackgroundTest, BacklogsKeepAMinimumShareBehindAnotherQueue) {
   run_backlogs(1s);
   EXPECT_GT(get_read_size(), 400'000);
   EXPECT_LT(get_read_size(), uplink_rate / 4);
+}
+
+TEST_F(BackgroundTest, BacklogsKeepUpWithTheOtherTrafficOnSaturatedCores) {
+  uplink_rate = 125'000'000;
+  foreign_rate = 20'000'000;
+  run_backlogs(20ms);
+  foreign_queue_delay = 8ms;
+  run_backlogs(1s);
+  run_backlogs(1s);
+  EXPECT_GT(get_read_size(), foreign_rate);
+  EXPECT_LT(get_read_size(), foreign_rate * 3 / 2);
+}
+
+TEST_F(BackgroundTest, BacklogsKeepTheirRateIfTheServerRunsRarely) {
+  server_interval = 8ms;
+  run_backlogs(1s);
+  run_backlogs(1s);
+  EXPECT_GT(get_read_size(), uplink_rate / 4);
+}
+
+TEST_F(BackgroundTest, BacklogsYieldTheirShareToAStandingQueue) {
+  foreign_rate = uplink_rate * 8 / 10;
+  run_backlogs(1s);
+  run_backlogs(5s);
+  EXPECT_LT(order_latencies.back(), 12ms);
 }
 
 TEST_F(BackgroundTest, ClosedConnectionsDoNotStallTheOthers) {
