@@ -243,7 +243,7 @@ class LogCopyTest : public ServerFixture {
     start_cluster(3);
     run_for(1s);
     TestTerminal& terminal = log_on("alice");
-    for (int count = 0; count < 48; ++count) {
+    for (int count = 0; count < 72; ++count) {
       terminal.write_text(std::string(1'000'000, 'x') + "\nget\n");
       expect_output(terminal, "\n");
     }
