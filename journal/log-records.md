@@ -66,6 +66,7 @@ The target of 5 s was not met, and no run was on a quiet host or beside the earl
 ## Left to do
 
 - departure.cpp remains for stops and `--keep-logs`, which must work without a controller.
-- A consumer's first read has every finished log, and the store keeps them all. Skipping those below their floor needs a rule for cursors.
+- The store keeps every finished log. A consumer now reads and keeps only the IDs of those that its cursor has passed. It needs them, because a link to an unknown log must wait for that log's record.
+  Omitting even the IDs would take a digest from the controller, a lookup for each such link, and inventories that omit those logs. I rejected that by reasoning: 320,000 IDs, as from 500 starts of 640 nodes, take a few MB.
 - A stale former member that reaches no controller keeps its copy, and lists it as orphaned.
 - A lookup of holders returns at most 1,000 spans, and only the session closer uses it. A client of a finished log whose members were all removed gets an unknown offset.

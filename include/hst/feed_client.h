@@ -15,6 +15,9 @@ struct FeedLogUpdate {
   std::map<Incarnation, std::uint64_t> floors;  // The entries of that log below this index have expired.
   // The records list every log that had a commit when the client was created.
   bool is_verified = false;
+  // Only in the first update, instead of their records and floors: finished logs that have no position in the
+  // initial cursor, and at most its `finished_serial`.
+  std::vector<Incarnation> passed_logs;
 };
 
 class FeedClient {

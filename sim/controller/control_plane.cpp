@@ -49,6 +49,7 @@ std::unique_ptr<Program> ControlPlane::start_program(Process& process, EndpointC
                                      .clock = [&process] { return process.get_local_time(); }},
         store_, config_.store_delay);
   } else {
+    client.cursor = config_.operator_cursor;
     for (std::size_t offset = 0; offset < addresses_.size(); ++offset)
       client.controllers[offset].address = get_controllers()[offset]->get_target().public_address;
   }

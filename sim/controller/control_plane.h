@@ -18,6 +18,7 @@ class ControlPlane {
     Duration disk_delay = 1ms;
     // Runs after a node, given by its index, has applied an update.
     std::function<void(std::size_t, const ClientProgram&)> apply_callback;
+    controller::CursorSummary operator_cursor;
   };
 
   // Starts every process. Requires a simulation without hosts.

@@ -1,5 +1,7 @@
 #include "sim/controller/programs.h"
 
+#include "controller/span_records.h"
+
 namespace hst::sim {
 
 ClientProgram::ClientProgram(Process& process, EndpointConfig endpoint, Config config)
@@ -8,10 +10,11 @@ ClientProgram::ClientProgram(Process& process, EndpointConfig endpoint, Config c
       endpoint_(controller::configure_endpoint(std::move(endpoint)), process.get_local_time()) {
   const auto apply_callback = std::bind_front(&ClientProgram::apply_changes, this);
   if (config_.disk == nullptr) {
-    client_ = &tool_client_.emplace(controller::ControllerClientConfig{.controllers = config_.controllers,
-                                                                       .subscription = {.prefixes = {""}},
-                                                                       .update_callback = apply_callback},
-                                    endpoint_, timers_);
+    client_ = &tool_client_.emplace(
+        controller::ControllerClientConfig{.controllers = config_.controllers,
+                                           .subscription = {.prefixes = {""}, .cursor = config_.cursor},
+                                           .update_callback = apply_callback},
+        endpoint_, timers_);
     return;
   }
   controller::NodeClientConfig client{
@@ -33,6 +36,7 @@ void ClientProgram::run_due_work() {
 
 bool ClientProgram::apply_changes(const controller::RecordMap& changes) {
   is_serving_ = true;
+  if (config_.disk == nullptr) controller::apply_record_changes(tool_records_.records, changes);
   applied_record_count_ += changes.size();
   directory_.apply_change(decoder_.decode_changes(changes));
   if (config_.apply_callback) config_.apply_callback(*this);

@@ -42,6 +42,7 @@ class ClientProgram final : public Program {
     MetadataDatabase* disk = nullptr;  // Null for a tool.
     Duration disk_delay{};
     std::function<void(const ClientProgram&)> apply_callback;
+    controller::CursorSummary cursor;  // For a tool.
   };
 
   ClientProgram(Process& process, EndpointConfig endpoint, Config config);
@@ -54,6 +55,8 @@ class ClientProgram final : public Program {
   // Whether it has applied a fresh view.
   bool is_serving() const { return is_serving_; }
   const DirectoryState& get_directory() const { return directory_; }
+  // What a tool has received.
+  const controller::View& get_tool_records() const { return tool_records_; }
   // The sum over its updates.
   std::size_t get_applied_record_count() const { return applied_record_count_; }
 
@@ -73,6 +76,7 @@ class ClientProgram final : public Program {
   Endpoint endpoint_;
   controller::DirectoryDecoder decoder_;
   DirectoryState directory_;
+  controller::View tool_records_;
   bool is_serving_ = false;
   std::size_t applied_record_count_ = 0;
   std::optional<SimulatedStore> disk_;

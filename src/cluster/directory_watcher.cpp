@@ -81,15 +81,15 @@ DirectoryWatcher::DirectoryWatcher(EventLoop& loop, const ClusterConfig& cluster
 }
 
 void DirectoryWatcher::start_tool_client(std::vector<controller::ControllerAddress> addresses) {
-  controller::ControllerClientConfig config{.controllers = std::move(addresses),
-                                            .subscription = {.prefixes = list_prefixes(config_.account)},
-                                            .update_callback =
-                                                [this](const controller::RecordMap& changes) {
-                                                  apply_changes(changes);
-                                                  if (config_.record_callback)
-                                                    config_.record_callback(changes);
-                                                },
-                                            .status_callback = config_.status_callback};
+  controller::ControllerClientConfig config{
+      .controllers = std::move(addresses),
+      .subscription = {.prefixes = list_prefixes(config_.account), .cursor = config_.cursor},
+      .update_callback =
+          [this](const controller::RecordMap& changes) {
+            apply_changes(changes);
+            if (config_.record_callback) config_.record_callback(changes);
+          },
+      .status_callback = config_.status_callback};
   std::ranges::copy(config_.extra_prefixes, std::back_inserter(config.subscription.prefixes));
   run_task([&] { client_ = &tool_client_.emplace(std::move(config), endpoint_, timers_); });
 }

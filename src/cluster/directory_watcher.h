@@ -27,6 +27,7 @@ class DirectoryWatcher {
     std::function<bool(const DirectoryChange&)> change_callback;
     // A tool also gets the private records with these prefixes, such as controller::kLogPrefix.
     std::vector<std::string> extra_prefixes;
+    controller::CursorSummary cursor;  // For a consumer.
     // Runs for a tool after each update, with all changed records. An empty value is a deletion.
     std::function<void(const controller::RecordMap&)> record_callback;
     std::function<void(const controller::StatusAnswer&)> status_callback;  // For an operator.
@@ -44,6 +45,7 @@ class DirectoryWatcher {
   const Directory& get_directory() const { return directory_; }
   bool is_removed_node(std::string_view name) const { return decoder_.is_removed(name); }
   const controller::ControllerClient& get_client() const { return *client_; }
+  std::vector<std::uint64_t> take_passed_logs() { return client_->take_passed_logs(); }
   // These three are only for a node.
   controller::NodeClient& get_node_client() { return *node_client_; }
   std::shared_ptr<LogRecordStore> get_log_records() { return log_records_; }

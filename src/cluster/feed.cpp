@@ -35,6 +35,7 @@ class Feed::Implementation {
                    return false;
                  },
              .extra_prefixes = controller::list_feed_prefixes(),
+             .cursor = controller::summarize_cursor(options.cursor),
              .record_callback = [this](const controller::RecordMap& changes) { update_logs(changes); }}) {}
   ~Implementation() { loop_.cancel_timer(timer_); }
 
@@ -55,7 +56,8 @@ class Feed::Implementation {
   }
 
   void update_logs(const controller::RecordMap& changes) {
-    client_.update_logs(controller::decode_feed_update(changes, directory_.get_client().is_verified()),
+    client_.update_logs(controller::decode_feed_update(changes, directory_.get_client().is_verified(),
+                                                       directory_.take_passed_logs()),
                         read_clock());
     schedule_client();
   }

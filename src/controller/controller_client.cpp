@@ -175,10 +175,18 @@ void ControllerClient::handle_page(RecordPage page) {
       subscription_.received_records.insert_or_assign(key, std::move(record));
     }
   }
+  std::ranges::copy(page.passed_logs, std::back_inserter(subscription_.passed_logs));
   if (!page.is_last) return subscription_.link->channel->send_message(RequestPage{request_.id});
   page.records = std::exchange(subscription_.received_records, {});
   add_span_deletions(view_.records, page.records);
-  apply_record_changes(view_.records, page.records);
+  if (request_.process.name.empty()) {
+    for (const auto& [key, record] : page.records) {
+      if (find_private_kind(key) == nullptr) view_.records.insert_or_assign(key, record);
+    }
+  } else {
+    apply_record_changes(view_.records, page.records);
+  }
+  request_.cursor = {};  // After a rollback, a new log can have an old serial.
   view_.version = page.version;
   view_.version_tag = page.version_tag;
   released_view_.clear();

@@ -47,6 +47,7 @@ class ControllerClient {
   // Aborts the links for good.
   void close_links();
 
+  // That of a tool lacks the private records, which only its update_callback gets.
   const View& get_view() const { return view_; }
   // Whether it has had a fresh read in the current term of a connected controller.
   bool is_subscribed() const { return subscription_.is_fresh; }
@@ -61,6 +62,8 @@ class ControllerClient {
   void set_shed_callback(std::function<void(const ShedLoad&)> callback) {
     shed_callback_ = std::move(callback);
   }
+  // The RecordPage::passed_logs of the first update. Call it in that update's callback.
+  std::vector<std::uint64_t> take_passed_logs() { return std::exchange(subscription_.passed_logs, {}); }
   // Why no controller answers, as far as that is known.
   std::string describe_delay() const;
   // Why the last link that was closed for this client's identity or view was closed. Empty if none was.
@@ -92,6 +95,7 @@ class ControllerClient {
     bool is_verified = false;
     bool has_link_secret = false;
     RecordMap received_records;  // Of an incomplete update.
+    std::vector<std::uint64_t> passed_logs;
     std::string next_upload_key;
     std::string delay;
   };

@@ -2,6 +2,7 @@
 #pragma once
 
 #include <optional>
+#include <set>
 
 #include "controller/requests.h"
 #include "hst/endpoint_config.h"
@@ -25,6 +26,12 @@ bool may_consumer_read(std::string_view prefix);
 
 // --- To a controller
 
+// What a consumer's cursor says of the logs. See FeedLogUpdate::passed_logs.
+struct CursorSummary {
+  std::uint64_t finished_serial = 0;
+  std::set<std::uint64_t> listed_logs;  // They have positions.
+};
+
 // Presents the client's version, and replaces its earlier subscription. The first update is a fresh read.
 struct Subscribe {
   std::uint64_t id = 0;
@@ -36,6 +43,7 @@ struct Subscribe {
   std::uint64_t released_digest = 0;
   bool was_verified = false;  // This process has had an update from a verified term.
   std::uint64_t version_tag = 0;
+  CursorSummary cursor;  // It counts until the client's first update is complete.
 };
 
 // Answers RequestReleasedView.
@@ -58,6 +66,7 @@ struct RecordPage {
   Version version;
   bool is_verified = false;  // The store has every private record that has ever mattered.
   std::uint64_t version_tag = 0;
+  std::vector<std::uint64_t> passed_logs;  // By Subscribe::cursor.
 };
 
 // From a node, which sees the result in its view. It repeats the request as long as that lacks the effect.

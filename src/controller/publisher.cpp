@@ -2,7 +2,9 @@
 
 #include <algorithm>
 
+#include "controller/log_records.h"
 #include "controller/record_kinds.h"
+#include "controller/span_records.h"
 #include "support/errors.h"
 
 namespace hst::controller {
@@ -128,6 +130,21 @@ void Publisher::answer_lookup(Subscriber& subscriber) const {
   subscriber.link->channel.send_message(answer);
 }
 
+std::optional<Incarnation> Publisher::find_passed_log(const Subscriber& subscriber,
+                                                      std::string_view key) const {
+  const CursorSummary& cursor = subscriber.link->subscription.cursor;
+  if (subscriber.has_first_update || cursor.finished_serial == 0 ||
+      !(key.starts_with(kLogPrefix) || key.starts_with(kFloorPrefix)))
+    return std::nullopt;
+  const std::string_view value =
+      state_.get_view().get_value(make_key(kLogPrefix, key.substr(key.find('/') + 1)));
+  if (value.empty() || decode_log_state(value) != LogState::kFinished ||
+      decode_log_serial(value) > cursor.finished_serial)
+    return std::nullopt;
+  const Incarnation log = decode_log_id(value);
+  return cursor.listed_logs.contains(log.get_value()) ? std::nullopt : std::optional{log};
+}
+
 // A record that changes between two pages moves behind next_position, so the last page completes a view.
 void Publisher::send_page(Subscriber& subscriber) const {
   if (subscriber.awaits_page_request) return;
@@ -145,11 +162,17 @@ void Publisher::send_page(Subscriber& subscriber) const {
   for (std::size_t count = 0;; ++count, first.advance(1)) {
     if (first.empty() || (!second.empty() && second.front() < first.front())) std::swap(first, second);
     if (first.empty() || count == kMaxScannedRecordCount || page.records.size() == kMaxPageRecordCount) break;
-    if (is_subscribed(*subscriber.link, first.front().second))
-      add_record(subscriber, first.front().second, page.records);
+    const std::string_view key = first.front().second;
+    if (!is_subscribed(*subscriber.link, key)) continue;
+    if (const std::optional<Incarnation> log = find_passed_log(subscriber, key); !log) {
+      add_record(subscriber, key, page.records);
+    } else if (key.starts_with(kLogPrefix)) {
+      page.passed_logs.push_back(log->get_value());
+    }
   }
   page.is_last = first.empty();
   if (page.is_last) {
+    subscriber.has_first_update = true;
     subscriber.next_position = {view.version.number + 1, {}};
   } else {
     subscriber.next_position = first.front();

@@ -62,6 +62,7 @@ class Publisher {
     std::pair<std::uint64_t, std::string> next_position;  // In ClusterState::CommitOrder.
     bool owes_last_page = true;                           // Even an empty one.
     bool awaits_page_request = false;
+    bool has_first_update = false;
     ConfirmVersion confirmation;
     std::vector<std::string> lookup_keys;
   };
@@ -78,6 +79,8 @@ class Publisher {
   const ClusterState::CommitOrder& get_private_order(const ClientLink& link) const;
   // Adds the record in the form that the subscriber gets, if it gets it.
   void add_record(const Subscriber& subscriber, std::string_view key, RecordMap& records) const;
+  // For the key of a log or of its floor: that log, if the subscriber needs only its ID.
+  std::optional<Incarnation> find_passed_log(const Subscriber& subscriber, std::string_view key) const;
   void send_page(Subscriber& subscriber) const;
   void answer_lookup(Subscriber& subscriber) const;
   const Subscriber* find_node(const std::string& name) const;

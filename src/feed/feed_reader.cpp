@@ -44,7 +44,6 @@ FeedReader::FeedReader(const FeedOptions& options, FeedCallback callback)
       callback_(std::move(callback)),
       event_callback_(options.event_callback),
       nodes_(subscription_),
-      table_(nodes_),
       cursor_(options.cursor),
       has_start_(cursor_ != FeedCursor{}) {
   if (options.share_index >= options.share_count || options.account.size() > UINT8_MAX) {
@@ -83,6 +82,10 @@ void FeedReader::set_nodes(const std::set<std::string>& names, TimePoint now) {
 }
 
 void FeedReader::update_logs(const FeedLogUpdate& update) {
+  for (const Incarnation id : update.passed_logs) {
+    if (!finished_logs_.add_unlisted_log(id, /*serial=*/0, /*is_finished=*/true)) activate_log(id);
+    table_.forget_log(id);
+  }
   table_.apply_update(update);
   for (const LogRecord& record : update.records) handle_record(record.log);
   for (const auto& [id, index] : update.floors) {
@@ -92,6 +95,7 @@ void FeedReader::update_logs(const FeedLogUpdate& update) {
 }
 
 void FeedReader::handle_record(Incarnation id) {
+  if (finished_logs_.is_passed(id)) return;
   const LogView& view = table_.get_log(id);
   const auto position = cursor_.positions.find(id);
   if (position == cursor_.positions.end()) {
@@ -102,6 +106,7 @@ void FeedReader::handle_record(Incarnation id) {
     finished_logs_.add_complete_log(id, view.serial);
     ++status_.entry_count;
   }
+  if (finished_logs_.is_passed(id)) table_.forget_log(id);
 }
 
 void FeedReader::verify_finished_logs() {
@@ -115,7 +120,8 @@ void FeedReader::verify_finished_logs() {
     ++status_.entry_count;
     // A backup can have logs that have finished since, and the cursor has read those.
     for (const Incarnation id : logs) {
-      if (table_.get_log(id).serial <= cursor_.finished_serial && !table_.find_writer(id))
+      if (!finished_logs_.is_passed(id) && table_.get_log(id).serial <= cursor_.finished_serial &&
+          !table_.find_writer(id))
         cursor_.positions[id].is_complete = true;
     }
   }

@@ -40,6 +40,8 @@ class FeedReader {
   bool is_caught_up() const { return status_.is_caught_up; }
   // The nodes whose channels have been used since the last call.
   std::set<std::string> take_used_channels() { return nodes_.take_used_channels(); }
+  // The logs of which it keeps more than the ID.
+  std::size_t get_log_count() const { return table_.get_log_count(); }
   std::vector<std::string> list_unreachable_nodes() const { return nodes_.list_unreachable_nodes(); }
 
  private:
@@ -156,11 +158,11 @@ class FeedReader {
   const FeedCallback callback_;
   const std::function<void(const SessionEvent&)> event_callback_;
   NodeChannels nodes_;
-  LogTable table_;
   bool is_controller_reachable_ = true;
   FeedCursor cursor_;
   bool has_start_;
   FinishedLogs finished_logs_{cursor_};
+  LogTable table_{nodes_, finished_logs_};
   std::map<Incarnation, ActiveLog> logs_;
   // Those that have buffered entries or new input. The others need attention only once per poll interval.
   std::map<Incarnation, ActiveLog*> due_logs_;

@@ -107,7 +107,9 @@ void FeedReader::skip_empty_suffix(Incarnation id, ActiveLog& log) {
 }
 
 bool FeedReader::try_skip_dependency(const Dependency& dependency, std::uint64_t round) {
-  if (!may_skip(dependency.log)) return false;
+  // A log without a position may be one that the cursor has passed, and must not be read again.
+  const bool may_be_passed = !finished_logs_.is_verified() && !cursor_.positions.contains(dependency.log);
+  if (may_be_passed || !may_skip(dependency.log)) return false;
   nodes_.start_round(round);
   if (!nodes_.is_round_complete(round)) return false;
   const ActiveLog& log = activate_log(dependency.log);

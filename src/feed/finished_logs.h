@@ -17,6 +17,8 @@ class FinishedLogs {
   // Whether the set is known. Until then, contains() is false for all logs.
   bool is_verified() const { return is_verified_; }
   bool contains(Incarnation log) const { return is_verified_ && logs_.contains(log); }
+  // Whether it is in the set, or will be. The consumer needs nothing else of such a log.
+  bool is_passed(Incarnation log) const { return logs_.contains(log); }
 
   // For a recorded log that has no position. Returns false if it is known to be new.
   bool add_unlisted_log(Incarnation log, std::uint64_t serial, bool is_finished) {

@@ -70,6 +70,8 @@ std::vector<storage::IndexRange> LogView::list_expired_ranges(std::uint64_t inde
 
 void LogTable::apply_update(const FeedLogUpdate& update) {
   for (const LogRecord& record : update.records) {
+    has_expired_entries_ |= record.expired_index > 0;
+    if (finished_logs_.is_passed(record.log)) continue;
     LogView& view = logs_[record.log];
     view.has_record = true;
     view.is_finished = record.state == LogState::kFinished;
@@ -80,13 +82,13 @@ void LogTable::apply_update(const FeedLogUpdate& update) {
     if (record.end_index > 0 && (!view.end || record.may_lack_entries))
       view.end = LogEnd{record.end_index, record.end_position, record.may_lack_entries};
     view.expired_index = std::max(view.expired_index, record.expired_index);
-    has_expired_entries_ |= record.expired_index > 0;
     unrecorded_logs_.erase(record.log);
   }
   for (const auto& [log, index] : update.floors) {
+    has_expired_entries_ |= index > 0;
+    if (finished_logs_.is_passed(log)) continue;
     logs_[log].floor_index = std::max(logs_[log].floor_index, index);
     logs_[log].expired_index = std::max(logs_[log].expired_index, index);
-    has_expired_entries_ |= index > 0;
   }
   is_verified_ |= update.is_verified;
 }
@@ -94,6 +96,7 @@ void LogTable::apply_update(const FeedLogUpdate& update) {
 void LogTable::handle_inventory(const std::string& name, const Inventory& inventory) {
   writer_names_[inventory.live_log] = name;
   for (const LogDescription& description : inventory.changed_logs) {
+    if (finished_logs_.is_passed(description.log)) continue;
     LogView& view = logs_[description.log];
     if (description.is_empty()) {
       view.holders.erase(name);
@@ -117,6 +120,13 @@ void LogTable::forget_node(const std::string& name) {
   std::erase_if(writer_names_, [&](const auto& entry) { return entry.second == name; });
 }
 
+void LogTable::forget_log(Incarnation log) {
+  if (const auto entry = logs_.extract(log)) {
+    for (const auto& [name, description] : entry.mapped().holders) reported_logs_[name].erase(log);
+  }
+  unrecorded_logs_.erase(log);
+}
+
 void LogTable::update_unrecorded_logs(Incarnation log) {
   const LogView& view = logs_.at(log);
   if (view.has_record) return;
@@ -129,8 +139,9 @@ void LogTable::update_unrecorded_logs(Incarnation log) {
 
 const LogView& LogTable::get_log(Incarnation log) const {
   static const LogView kUnknownLog;
-  const auto entry = logs_.find(log);
-  return entry == logs_.end() ? kUnknownLog : entry->second;
+  static const LogView kPassedLog{.has_record = true, .is_finished = true};
+  if (const auto entry = logs_.find(log); entry != logs_.end()) return entry->second;
+  return finished_logs_.is_passed(log) ? kPassedLog : kUnknownLog;
 }
 
 const std::string* LogTable::find_writer(Incarnation log) const {

@@ -2,6 +2,7 @@
 // expired. The nodes' inventories say only who can serve which entries now.
 #pragma once
 
+#include "feed/finished_logs.h"
 #include "feed/node_channels.h"
 #include "hst/feed_client.h"
 
@@ -47,14 +48,18 @@ struct LogView {
 
 class LogTable {
  public:
-  // `nodes` must outlive the table.
-  explicit LogTable(const NodeChannels& nodes) : nodes_(nodes) {}
+  // Both must outlive the table. It keeps nothing of a log that `finished_logs` has passed.
+  LogTable(const NodeChannels& nodes, const FinishedLogs& finished_logs)
+      : nodes_(nodes), finished_logs_(finished_logs) {}
 
   void apply_update(const FeedLogUpdate& update);
   void set_end(Incarnation log, const LogEnd& end) { logs_[log].end = end; }
   void handle_inventory(const std::string& name, const Inventory& inventory);
   // Forgets what that node has reported.
   void forget_node(const std::string& name);
+  // For a log that has just been passed.
+  void forget_log(Incarnation log);
+  std::size_t get_log_count() const { return logs_.size(); }
 
   const LogView& get_log(Incarnation log) const;
   // The reachable node that writes `log`, or null.
@@ -75,6 +80,7 @@ class LogTable {
   void update_unrecorded_logs(Incarnation log);
 
   const NodeChannels& nodes_;
+  const FinishedLogs& finished_logs_;
   std::map<Incarnation, LogView> logs_;
   std::map<std::string, std::set<Incarnation>> reported_logs_;  // By node.
   std::map<Incarnation, std::string> writer_names_;

@@ -274,12 +274,35 @@ TEST_F(ControlPlaneTest, LogRecordReachesOnlyTheNodesThatItHasEverListed) {
   const LogRecord* answer = get_log_records(4).find_looked_up_log(Incarnation{7});
   ASSERT_NE(answer, nullptr);
   EXPECT_EQ(answer->log_secret, Secret{1});
-  const controller::View& tool_view =
-      plane_->get_operator().get_program<ClientProgram>().get_client().get_view();
+  const controller::View& tool_view = plane_->get_operator().get_program<ClientProgram>().get_tool_records();
   const LogRecord tool_record =
       controller::decode_log(tool_view.get_value(controller::make_log_key(Incarnation{7})));
   EXPECT_EQ(tool_record.members, answer->members);
   EXPECT_EQ(tool_record.log_secret, Secret{});
+}
+
+TEST_F(ControlPlaneTest, FirstReadHasOnlyTheIdsOfTheLogsThatACursorHasPassed) {
+  start_cluster({.operator_cursor = {.finished_serial = 3, .listed_logs = {2}}});
+  const auto record_log = [&](std::uint64_t log, LogState state) {
+    LogRecord record = make_log_record(log, 1, {0});
+    record.state = state;
+    submit_log(0, record);
+  };
+  for (const std::uint64_t log : {1, 2, 3, 4})
+    record_log(log, log == 3 ? LogState::kOpen : LogState::kFinished);
+  Host& tool = plane_->get_operator();
+  tool.crash_process(10ms);
+  simulation_.run_for(2s);
+  ClientProgram& program = tool.get_program<ClientProgram>();
+  const auto get_value = [&](std::uint64_t log) {
+    return program.get_tool_records().get_value(controller::make_log_key(Incarnation{log}));
+  };
+  EXPECT_THAT(program.get_client().take_passed_logs(), ElementsAre(1));
+  for (const std::uint64_t log : {1, 2, 3, 4}) EXPECT_EQ(get_value(log).empty(), log == 1) << log;
+
+  record_log(3, LogState::kFinished);
+  EXPECT_EQ(controller::decode_log_state(get_value(3)), LogState::kFinished);
+  EXPECT_EQ(program.get_client().get_view().get_value(controller::make_log_key(Incarnation{3})), "");
 }
 
 TEST_F(ControlPlaneTest, RebuildMergesThePrivateRecordsOfEachNode) {

@@ -192,6 +192,7 @@ struct FeedHarness {
       if (record_observer) record_observer(record);
       if (record_callback) record_callback();
     });
+    initial_cursor = options.cursor;
     reader->set_nodes({names.begin(), names.end()}, now);
     for (const auto& [log, record] : records) changed_logs.insert(log);
   }
@@ -216,9 +217,16 @@ struct FeedHarness {
   void publish_records() {
     FeedLogUpdate update{.is_verified = is_verified};
     for (const Incarnation log : std::exchange(changed_logs, {})) {
+      if (records.at(log).state == LogState::kFinished &&
+          records.at(log).serial <= initial_cursor.finished_serial &&
+          !initial_cursor.positions.contains(log)) {
+        update.passed_logs.push_back(log);
+        continue;
+      }
       update.records.push_back(records.at(log));
       if (floors.contains(log)) update.floors[log] = floors.at(log);
     }
+    initial_cursor = {};
     reader->update_logs(update);
   }
 
@@ -264,6 +272,7 @@ struct FeedHarness {
   std::map<Incarnation, LogRecord> records;
   std::map<Incarnation, std::uint64_t> floors;
   std::set<Incarnation> changed_logs;  // Since the consumer's last update.
+  FeedCursor initial_cursor;           // Until the consumer's first update.
   bool is_controller_running = true;
   bool is_verified = true;
   std::map<std::string, Stream> streams;  // By account.

@@ -34,7 +34,7 @@ struct LogRecordTest : testing::Test, FeedHarness {
   }
 };
 
-TEST(EarlierStartsTest, AddNothingToTheCursorOrTheTraffic) {
+TEST(EarlierStartsTest, AddNothingToTheCursorTheTableOrTheTraffic) {
   const auto measure_cost = [](int start_count) {
     FeedHarness harness(/*has_replication=*/true);
     for (int index = 0; index <= start_count; ++index) {
@@ -43,8 +43,10 @@ TEST(EarlierStartsTest, AddNothingToTheCursorOrTheTraffic) {
     }
     harness.start_consumer();
     harness.run_for(10s);
+    EXPECT_EQ(harness.reader->get_log_count(), harness.names.size());
     harness.restart_consumer();
     harness.run_for(1s);
+    EXPECT_EQ(harness.reader->get_log_count(), harness.names.size());
     EXPECT_TRUE(harness.reader->is_caught_up());
     harness.received_size = 0;
     for (int index = 0; index < 10; ++index) {
