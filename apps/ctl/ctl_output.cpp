@@ -15,6 +15,8 @@ using Json = nlohmann::ordered_json;
 struct Output {
   Json json;
   std::string text;
+  // A table with a row for each node omits its JSON rows otherwise, which would take most of its time.
+  bool needs_json = true;
 
   void add_row(const char* list_name, Json row, std::string_view line) {
     json[list_name].push_back(std::move(row));
@@ -71,18 +73,19 @@ void add_nodes(Output& output, const Directory& placement, const OperationResult
     const double p99_ms = to_milliseconds(status.p99_order_latency);
     output.add_row(
         "nodes",
-        {{"name", node.name},
-         {"pid", to_value(is_reachable, status.pid)},
-         {"state", state},
-         {"connection_count", status.connection_count},
-         {"order_rate", status.order_rate},
-         {"role", to_string(node.role)},
-         {"address", address},
-         {"failure_domain", node.get_failure_domain()},
-         {"cpu_load", to_value(is_reachable, status.cpu_load)},
-         {"mean_order_latency_ms", to_value(has_orders, mean_ms)},
-         {"p99_order_latency_ms", to_value(has_orders, p99_ms)},
-         {"version", to_value(is_reachable, status.program_version)}},
+        !output.needs_json ? Json()
+                           : Json{{"name", node.name},
+                                  {"pid", to_value(is_reachable, status.pid)},
+                                  {"state", state},
+                                  {"connection_count", status.connection_count},
+                                  {"order_rate", status.order_rate},
+                                  {"role", to_string(node.role)},
+                                  {"address", address},
+                                  {"failure_domain", node.get_failure_domain()},
+                                  {"cpu_load", to_value(is_reachable, status.cpu_load)},
+                                  {"mean_order_latency_ms", to_value(has_orders, mean_ms)},
+                                  {"p99_order_latency_ms", to_value(has_orders, p99_ms)},
+                                  {"version", to_value(is_reachable, status.program_version)}},
         fmt::format(kRowFormat, node.name, state, to_cell(is_reachable, "{}", status.pid),
                     to_cell(is_reachable, "{}", status.connection_count),
                     to_cell(is_reachable, "{:.0f}", status.order_rate), address,
@@ -129,13 +132,19 @@ void add_connections(Output& output, const char* list_name, std::string_view lab
 
 void add_log_group(Output& output, const char* list_name, const std::string& owner, Incarnation log,
                    const std::vector<LogMemberStatus>& members, bool has_quorum) {
-  Json row{{"log", format_id(log)}, {"owner", owner}, {"has_quorum", has_quorum}, {"members", Json::array()}};
+  Json member_rows = Json::array();
   std::string line = fmt::format("{}  {:<15} {:<6}", format_id(log), owner, has_quorum ? "yes" : "no");
   for (const auto& [name, state, lag_size, incarnation] : members) {
-    row["members"].push_back({{"name", name}, {"state", to_string(state)}, {"lag_bytes", lag_size}});
+    if (output.needs_json)
+      member_rows.push_back({{"name", name}, {"state", to_string(state)}, {"lag_bytes", lag_size}});
     line += fmt::format("  {} ({}, lag {} B)", name, to_string(state), lag_size);
   }
-  output.add_row(list_name, std::move(row), line);
+  output.add_row(list_name,
+                 {{"log", format_id(log)},
+                  {"owner", owner},
+                  {"has_quorum", has_quorum},
+                  {"members", std::move(member_rows)}},
+                 line);
 }
 
 // A node without a replicated log reports no failure domains.
@@ -233,7 +242,10 @@ NodeStatus get_node_status(const OperationResult& result, const std::string& nam
 
 void print_status(OutputFormat format, const Directory& placement, const std::string& controller_name,
                   const OperationResult& result) {
-  Output output;
+  Output output{.json = Json::object(), .needs_json = format == OutputFormat::kJson};
+  // An ordered object copies its values when it grows.
+  constexpr std::size_t kMaxKeyCount = 32;
+  output.json.get_ref<Json::object_t&>().reserve(kMaxKeyCount);
   add_nodes(output, placement, result);
   output.json["controller"] = controller_name.empty() ? Json() : Json(controller_name);
   output.text += fmt::format("active controller: {}\n", controller_name.empty() ? "none" : controller_name);

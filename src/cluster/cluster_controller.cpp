@@ -93,8 +93,9 @@ ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& clust
     : loop_(loop),
       reply_timeout_(reply_timeout),
       has_log_groups_(cluster.settings.is_log_enabled && cluster.settings.replica_count > 1),
-      directory_({.members = cluster.nodes}),
-      client_(std::make_shared<ControlClient>(loop, cluster, reply_timeout)) {
+      directory_({.members = cluster.nodes}) {
+  const std::shared_ptr<const Credentials> credentials = load_operator_credentials(cluster);
+  client_ = std::make_shared<ControlClient>(loop, cluster, credentials, reply_timeout);
   const auto apply_change = [this](DirectoryChange change) {
     change.members.reset();  // Operations in progress refer to the members.
     directory_.apply_change(change);
@@ -103,7 +104,7 @@ ClusterController::ClusterController(EventLoop& loop, const ClusterConfig& clust
   watcher_ = std::make_unique<DirectoryWatcher>(
       loop, cluster,
       DirectoryWatcher::Config{
-          .credentials = load_operator_credentials(cluster),
+          .credentials = credentials,
           .account = account,
           .change_callback = apply_change,
           .status_callback = std::bind_front(&ClusterController::handle_status_answer, this)});

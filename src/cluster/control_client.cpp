@@ -4,7 +4,6 @@
 
 #include <algorithm>
 
-#include "hst/cluster_credentials.h"
 #include "support/units.h"
 
 namespace hst {
@@ -34,10 +33,11 @@ bool is_last_reply(const ControlReply::Body& reply) {
   return progress == nullptr || progress->is_finished;
 }
 
-ControlClient::ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout)
+ControlClient::ControlClient(EventLoop& loop, const ClusterConfig& cluster,
+                             std::shared_ptr<const Credentials> credentials, Duration reply_timeout)
     : loop_(loop),
       reply_timeout_(reply_timeout),
-      endpoint_(make_operator_endpoint_config(cluster, load_operator_credentials(cluster)), read_clock()),
+      endpoint_(make_operator_endpoint_config(cluster, std::move(credentials)), read_clock()),
       driver_(loop, endpoint_, make_client_socket_config(cluster.nodes),
               [this](const Event& event) { handle_event(event); }) {}
 

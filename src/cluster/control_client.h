@@ -23,7 +23,8 @@ class ControlClient {
  public:
   using ReplyCallback = std::function<void(const ControlReply::Body&)>;
 
-  ControlClient(EventLoop& loop, const ClusterConfig& cluster, Duration reply_timeout);
+  ControlClient(EventLoop& loop, const ClusterConfig& cluster, std::shared_ptr<const Credentials> credentials,
+                Duration reply_timeout);
   ~ControlClient();
 
   // `callback` receives each reply. A timeout or a lost connection is reported as RequestFailed.

@@ -59,6 +59,9 @@ constexpr std::string_view kMessageTypes[] = {
 static_assert(std::size(kRequestTypes) == std::variant_size_v<Request>);
 static_assert(std::size(kMessageTypes) == std::variant_size_v<Message>);
 
+// StatusAnswer::reply follows the object, so that the controller neither parses nor escapes it.
+constexpr char kReplySeparator = '\t';
+
 // Each client sends a keepalive per second.
 constexpr Duration kLinkTimeout = std::chrono::seconds{6};
 
@@ -111,7 +114,7 @@ NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(Command, id, request, confirmati
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(PresentLinkSecret, secret)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(LinkKeyPage, subject, keys)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusQuery, id, requester)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusAnswer, query, reply, node_name)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(StatusAnswer, query, node_name)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AnnounceTerm, term)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(AnnounceDelay, reason)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(CommandResult, id, error, is_last, override_count,
@@ -138,12 +141,19 @@ bool may_consumer_read(std::string_view prefix) {
 std::string encode_request(const Request& request) { return format_json_line(request); }
 
 std::string encode_message(const Message& message) {
-  return format_json_line(encode_variant(message, kMessageTypes));
+  std::string line = format_json_line(encode_variant(message, kMessageTypes));
+  if (const auto* answer = std::get_if<StatusAnswer>(&message)) line += kReplySeparator + answer->reply;
+  return line;
 }
 
 Message decode_message(std::string_view line) {
-  return decode_json_line(
-      line, [](const nlohmann::json& object) { return decode_variant<Message>(object, kMessageTypes); });
+  const std::size_t object_size = line.find(kReplySeparator);
+  Message message = decode_json_line(line.substr(0, object_size), [](const nlohmann::json& object) {
+    return decode_variant<Message>(object, kMessageTypes);
+  });
+  if (auto* answer = std::get_if<StatusAnswer>(&message); answer != nullptr && object_size != line.npos)
+    answer->reply = line.substr(object_size + 1);
+  return message;
 }
 
 }  // namespace hst::controller

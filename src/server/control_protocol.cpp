@@ -87,12 +87,24 @@ Body convert_accounts(Body body, std::string (*convert_account)(std::string_view
   return body;
 }
 
+// Most fields of most statuses have their defaults, and an operator parses those of all nodes.
+void remove_default_fields(Json& object, const Json& defaults) {
+  for (const auto& [name, value] : defaults.items()) {
+    if (object.at(name) == value) {
+      object.erase(name);
+    } else if (value.is_object()) {
+      remove_default_fields(object.at(name), value);
+    }
+  }
+}
+
 template <typename Message>
 std::string encode_message(const Message& message, TypeNames type_names) {
   Json object;
   std::visit(
       [&]<typename Body>(const Body& body) {
         if constexpr (!std::is_empty_v<Body>) object = convert_accounts(body, escape_account);
+        if constexpr (std::is_same_v<Body, NodeStatus>) remove_default_fields(object, Json(Body{}));
       },
       message.body);
   object["id"] = message.id;
