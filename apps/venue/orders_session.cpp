@@ -71,10 +71,16 @@ std::size_t OrdersSession::handle_input(ByteView input) {
   if (order == nullptr) return reject_order("a message after the logon is not an order");
   if (context_.should_verify_bodies && !verify_body(account_hash_, *order, parsed.body))
     return reject_order("the order body is not the generated one");
-  if (context_.has_account_state) get_account_state<OrderTotals>().add_order(parsed.size);
-  pending_.add_replies(*order, next_order_index_++);
+  if (!try_place_order(*order, input.first(parsed.size))) return 0;
+  ++next_order_index_;
   write_pending_output();
   return parsed.size;
+}
+
+bool OrdersSession::try_place_order(const Order& order, ByteView bytes) {
+  if (context_.has_account_state) get_account_state<OrderTotals>().add_order(bytes.size());
+  pending_.add_replies(order, next_order_index_);
+  return true;
 }
 
 void OrdersSession::handle_end_of_input(ByteView unread_input) {
@@ -112,7 +118,9 @@ std::size_t OrdersSession::reject_order(std::string_view reason) {
 }
 
 void OrdersSession::write_pending_output() {
-  while (!pending_.is_empty()) {
+  while (true) {
+    if (pending_.reply_count == 0 && try_add_deferred_replies(pending_)) continue;
+    if (pending_.is_empty()) break;
     const std::size_t capacity = get_send_capacity();
     if (capacity == 0) break;
     context_.output.clear();
@@ -121,7 +129,7 @@ void OrdersSession::write_pending_output() {
   }
   if (pending_.reply_count == 0 && std::exchange(is_waiting_for_replies_, false)) resume_input();
   if (!pending_.is_empty()) return request_writable();
-  if (is_input_ended_) finish();
+  if (is_input_ended_ && !has_deferred_replies()) finish();
 }
 
 Duration OrdersSession::draw_report_interval() {

@@ -38,6 +38,11 @@ class OrdersSession : public Session {
 
  protected:
   std::uint32_t get_order_count() const { return next_order_index_; }
+  // Adds the replies to `order`. An override may defer them, or return false to get the order again later.
+  virtual bool try_place_order(const Order& order, ByteView bytes);
+  // Adds the replies to the first order with deferred ones, if they are ready.
+  virtual bool try_add_deferred_replies(PendingOutput& /*pending*/) { return false; }
+  virtual bool has_deferred_replies() { return false; }
 
  private:
   std::size_t reject_order(std::string_view reason);

@@ -6,6 +6,8 @@
 #include <span>
 #include <tuple>
 
+#include "loadtest/history/book_checker.h"
+
 namespace hst::history {
 namespace {
 
@@ -38,7 +40,8 @@ std::vector<const LogCopy*> select_longest_copies(const History& history, Violat
   for (const LogCopy& copy : history.log_copies) {
     auto& copies = generations[{copy.incarnation, copy.generation}];
     const auto is_conflicting = [&](const LogCopy* other) {
-      return other->index_digest == copy.index_digest && other->ranges != copy.ranges;
+      return other->index_digest == copy.index_digest &&
+             (other->ranges != copy.ranges || other->messages != copy.messages);
     };
     if (std::ranges::any_of(copies, is_conflicting)) {
       violations.add_violation(ViolationKind::kReplicaMismatch,
@@ -243,7 +246,8 @@ void check_unknown_connections(const History& history, OwnedRanges ranges, const
 
 CheckResult check_history(const History& history, const CheckOptions& options) {
   CheckResult result{.connection_count = history.connections.size()};
-  const std::vector<OwnedRange> all_ranges = sort_ranges(select_longest_copies(history, result.violations));
+  const std::vector<const LogCopy*> copies = select_longest_copies(history, result.violations);
+  const std::vector<OwnedRange> all_ranges = sort_ranges(copies);
   std::vector<SequenceRange> placed;
   for (const ConnectionHistory& connection : history.connections) {
     const OwnedRanges ranges =
@@ -268,6 +272,9 @@ CheckResult check_history(const History& history, const CheckOptions& options) {
   }
   check_duplicates(std::move(placed), options, result);
   check_unknown_connections(history, all_ranges, options, result);
+  if (options.book_count > 0)
+    check_books(history, copies, std::vector<DeliveredRange>(all_ranges.begin(), all_ranges.end()),
+                options.book_count, result);
   return result;
 }
 

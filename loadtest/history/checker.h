@@ -13,6 +13,7 @@ struct CheckOptions {
   std::function<std::string(std::uint32_t terminal_index)> get_account_name;
   // False if a terminal process was killed, so that the logs may hold connections without a history.
   bool has_every_connection = true;
+  std::uint32_t book_count = 0;
 };
 
 struct CheckResult {
@@ -22,7 +23,9 @@ struct CheckResult {
   std::map<std::uint32_t, std::uint64_t> duplicated_order_counts;
   std::uint64_t connection_count = 0;
   std::uint64_t unchecked_connection_count = 0;
-  std::uint64_t logged_order_count = 0;  // Of the checked connections.
+  std::uint64_t logged_order_count = 0;    // Of the checked connections.
+  std::uint64_t book_order_count = 0;      // Those that a book has handled.
+  std::uint64_t unfilled_order_count = 0;  // With books: the logged orders whose account has handled no fill.
 };
 
 // The result does not repeat history.violations.

@@ -55,6 +55,24 @@ struct DeliveredRange {
   bool operator==(const DeliveredRange&) const = default;
 };
 
+// Consecutive messages between one trader and one book in one direction, which one owner of the receiver has
+// handled. They concern orders of one connection whose sequence numbers are `sequence_step` apart.
+struct MessageRange {
+  std::uint64_t trader = 0;  // The hash of the account.
+  std::uint32_t book = 0;
+  bool is_fill = false;
+  Epoch account_epoch;  // The receiver's.
+  ConnectionId connection;
+  std::uint64_t first_message_number = 0;  // MessageHeader::sequence_number.
+  std::uint64_t first_order_number = 0;    // BookTicket::order_number.
+  std::uint64_t last_order_number = 0;
+  std::uint64_t first_sequence = 0;
+  std::uint64_t sequence_step = 0;
+  std::uint64_t count = 0;
+
+  bool operator==(const MessageRange&) const = default;
+};
+
 // What one disk holds of one generation of a log, which repair may have left with holes. A log without
 // replication has one generation.
 struct LogCopy {
@@ -64,6 +82,7 @@ struct LogCopy {
   std::uint64_t entry_count = 0;       // Of the entries with a record.
   std::uint64_t index_digest = 0;      // Identifies the set of those entries.
   std::vector<DeliveredRange> ranges;  // Sorted by connection and epoch.
+  std::vector<MessageRange> messages;  // Those of one sender and receiver are in the order of the log.
 };
 
 // The history of one process, one machine or a whole run.

@@ -76,6 +76,25 @@ static void from_json(const nlohmann::json& row, DeliveredRange& range) {
   range.digest = row.at(6);
 }
 
+static auto tie_fields(auto& range) {
+  return std::tie(range.trader, range.book, range.is_fill, range.first_message_number,
+                  range.first_order_number, range.last_order_number, range.first_sequence,
+                  range.sequence_step, range.count);
+}
+
+static void to_json(nlohmann::json& row, const MessageRange& range) {
+  row = tie_fields(range);
+  row.push_back(range.account_epoch.get_value());
+  row.push_back(range.connection.get_value());
+}
+
+static void from_json(const nlohmann::json& row, MessageRange& range) {
+  std::size_t index = 0;
+  std::apply([&](auto&... fields) { (row.at(index++).get_to(fields), ...); }, tie_fields(range));
+  range.account_epoch = Epoch{row.at(index).get<std::uint64_t>()};
+  range.connection = ConnectionId{row.at(index + 1).get<std::uint64_t>()};
+}
+
 static void to_json(nlohmann::json& row, const LogCopy& copy) {
   row = {copy.node_name, copy.incarnation.get_value(), copy.generation, copy.entry_count, copy.index_digest};
 }
@@ -92,12 +111,15 @@ static void to_json(nlohmann::json& document, const History& history) {
   document["connections"] = history.connections;
   document["log_copies"] = history.log_copies;
   document["ranges"] = encode_ranges(history.log_copies);
+  for (const LogCopy& copy : history.log_copies) document["messages"].push_back(copy.messages);
   document["violations"] = history.violations;
 }
 
 static void from_json(const nlohmann::json& document, History& history) {
   history = {document.at("connections"), document.at("log_copies"), document.at("violations")};
   if (document.contains("ranges")) decode_ranges(document["ranges"], history.log_copies);
+  for (std::size_t index = 0; document.contains("messages") && index < history.log_copies.size(); ++index)
+    document["messages"].at(index).get_to(history.log_copies[index].messages);
 }
 
 void write_history(const std::filesystem::path& path, const History& history) {

@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <bit>
 
-#include "hst/log_payload.h"
+#include "apps/venue/book_messages.h"
 
 namespace hst::history {
 namespace {
@@ -25,13 +25,35 @@ void append_range(std::vector<DeliveredRange>& ranges, const DeliveredRange& nex
   ranges.back().digest += next.digest;
 }
 
+void append_range(std::vector<MessageRange>& ranges, const MessageRange& next) {
+  if (ranges.empty()) return ranges.push_back(next);
+  MessageRange& last = ranges.back();
+  if (last.count == 1) last.sequence_step = next.first_sequence - last.first_sequence;
+  if (std::tuple{next.account_epoch, next.connection, next.first_message_number, next.first_sequence} !=
+      std::tuple{last.account_epoch, last.connection, last.first_message_number + last.count,
+                 last.first_sequence + last.count * last.sequence_step})
+    return ranges.push_back(next);
+  last.last_order_number = next.last_order_number;
+  ++last.count;
+}
+
+// Whether `order` is the generated one that `ticket` describes.
+bool is_order_of_ticket(venue::AccountHash account, const venue::BookTicket& ticket, ByteView order) {
+  const venue::ParsedMessage parsed = venue::parse_message(order, DeliveryRecord::kMaxPayloadSize);
+  const auto* header = std::get_if<venue::Order>(&parsed.message);
+  return header != nullptr && parsed.size == order.size() && header->sequence == ticket.sequence &&
+         venue::verify_body(account, *header, parsed.body);
+}
+
 }  // namespace
 
 void LogReducer::add_record(const ReplayedRecord& record) {
-  std::vector<DeliveredRange>& ranges =
-      extend_generation(record).ownerships[{record.connection, record.epoch}];
+  Generation& generation = extend_generation(record);
+  const std::optional<LogPayload> payload = parse_log_payload(record.payload);
+  if (payload && payload->message) return add_message(generation, *payload);
+  std::vector<DeliveredRange>& ranges = generation.ownerships[{record.connection, record.epoch}];
   StreamOffset offset = record.begin_offset;
-  if (const std::optional<LogPayload> payload = parse_log_payload(record.payload)) {
+  if (payload) {
     const venue::AccountHash account = venue::hash_account(payload->account);
     ByteView bytes = payload->stream_bytes;
     while (offset < record.end_offset && offset + bytes.size() == record.end_offset) {
@@ -47,6 +69,35 @@ void LogReducer::add_record(const ReplayedRecord& record) {
   }
   if (offset < record.end_offset)
     append_range(ranges, {record.connection, record.epoch, offset, record.end_offset});
+}
+
+void LogReducer::add_message(Generation& generation, const LogPayload& payload) {
+  const MessageHeader& header = payload.message.value();
+  const auto add_violation = [&](ViolationKind kind, std::string_view finding) {
+    violations_.add_violation(kind, fmt::format("account {}, message {} of {}: {}", payload.account,
+                                                header.sequence_number, header.sender, finding));
+  };
+  const bool is_fill = !venue::parse_book_name(payload.account);
+  const std::optional<std::uint32_t> book = venue::parse_book_name(is_fill ? header.sender : payload.account);
+  if (!book) return;  // A message of another node.program.
+  if (header.return_reason)
+    return add_violation(ViolationKind::kMessageReturned, to_string(*header.return_reason));
+  const venue::AccountHash trader = venue::hash_account(is_fill ? payload.account : header.sender);
+  const std::optional<venue::BookTicket> ticket = venue::parse_ticket(payload.stream_bytes);
+  if (!ticket ||
+      (!is_fill && !is_order_of_ticket(trader, *ticket, payload.stream_bytes.subspan(sizeof *ticket))))
+    return add_violation(ViolationKind::kContentMismatch, "it is not an order of the trader, or its fill");
+  append_range(generation.channels[{trader.get_value(), *book, is_fill}],
+               {.trader = trader.get_value(),
+                .book = *book,
+                .is_fill = is_fill,
+                .account_epoch = payload.account_epoch,
+                .connection = ticket->connection,
+                .first_message_number = header.sequence_number,
+                .first_order_number = ticket->order_number,
+                .last_order_number = ticket->order_number,
+                .first_sequence = ticket->sequence,
+                .count = 1});
 }
 
 LogReducer::Generation& LogReducer::extend_generation(const ReplayedRecord& record) {
@@ -77,6 +128,8 @@ History LogReducer::make_history() const {
     LogCopy& copy = history.log_copies.emplace_back(generation.copy);
     for (const auto& [ownership, ranges] : generation.ownerships)
       copy.ranges.insert(copy.ranges.end(), ranges.begin(), ranges.end());
+    for (const auto& [channel, ranges] : generation.channels)
+      copy.messages.insert(copy.messages.end(), ranges.begin(), ranges.end());
   }
   return history;
 }

@@ -5,6 +5,7 @@
 #include <map>
 
 #include "hst/delivery_log.h"
+#include "hst/log_payload.h"
 #include "loadtest/history/history.h"
 
 namespace hst::history {
@@ -22,9 +23,12 @@ class LogReducer {
     LogCopy copy;  // Without its ranges.
     std::uint64_t end_index = 0;
     absl::btree_map<std::pair<ConnectionId, Epoch>, std::vector<DeliveredRange>> ownerships;
+    // By MessageRange::trader, book and is_fill.
+    absl::btree_map<std::tuple<std::uint64_t, std::uint32_t, bool>, std::vector<MessageRange>> channels;
   };
 
   Generation& extend_generation(const ReplayedRecord& record);
+  void add_message(Generation& generation, const LogPayload& payload);
   void add_content_violation(const DeliveryRecord& record, StreamOffset offset);
 
   std::string node_name_;

@@ -28,8 +28,14 @@ std::string_view to_string(ViolationKind kind) {
                                      "unknown_connection",
                                      "resume_mismatch",
                                      "replica_mismatch",
-                                     "invalid_reply"};
-  static_assert(kNames.size() == static_cast<std::size_t>(ViolationKind::kInvalidReply) + 1);
+                                     "invalid_reply",
+                                     "message_lost",
+                                     "message_repeated",
+                                     "message_reordered",
+                                     "message_not_sent",
+                                     "message_returned",
+                                     "message_number_mismatch"};
+  static_assert(kNames.size() == static_cast<std::size_t>(ViolationKind::kMessageNumberMismatch) + 1);
   return kNames.at(static_cast<std::size_t>(kind));
 }
 

@@ -25,6 +25,12 @@ enum class ViolationKind : std::uint8_t {
   kResumeMismatch,
   kReplicaMismatch,
   kInvalidReply,
+  kMessageLost,
+  kMessageRepeated,
+  kMessageReordered,
+  kMessageNotSent,
+  kMessageReturned,
+  kMessageNumberMismatch,
 };
 
 std::string_view to_string(ViolationKind kind);

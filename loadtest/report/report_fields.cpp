@@ -130,7 +130,9 @@ ReportFields describe_measurements(const RunResults& run) {
                     {"proxy_overload_drops", run.machines.wire_overload_drops}};
   fields["history"] = {{"checked_connections", run.check.connection_count},
                        {"unchecked_connections", run.check.unchecked_connection_count},
-                       {"logged_orders", run.check.logged_order_count}};
+                       {"logged_orders", run.check.logged_order_count},
+                       {"book_orders", run.check.book_order_count},
+                       {"unfilled_orders", run.check.unfilled_order_count}};
   if (run.scenario.is_traced) fields["traces"] = describe_traces(run.scenario, run.machines.trace_counts);
   for (scenario::ClassIndex index = 0; index < run.scenario.classes.size(); ++index) {
     fields["classes"][run.scenario.classes[index].name] =

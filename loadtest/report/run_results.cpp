@@ -70,7 +70,8 @@ history::CheckResult check_run(const RunResults& run, const history::History& hi
   const history::CheckOptions options{
       .get_account_name =
           [&](std::uint32_t terminal_index) { return run.scenario.get_account_name(terminal_index); },
-      .has_every_connection = !run.terminals.is_restarted};
+      .has_every_connection = !run.terminals.is_restarted,
+      .book_count = run.scenario.book_count};
   history::CheckResult result =
       run.machines.is_log_enabled ? history::check_history(history, options) : history::CheckResult{};
   result.violations.merge(history.violations);

@@ -22,6 +22,9 @@ constexpr std::size_t kMaxUnpinnedNodesPerCore = 16;
 // With several, one slow peer does not change a host's median round trip time.
 constexpr std::size_t kMaxProbedHostCount = 8;
 
+// The lowest that a cluster file allows.
+constexpr double kBookNodeWeight = 1e-6;
+
 std::size_t round_up(double value) { return static_cast<std::size_t>(std::ceil(value)); }
 
 std::vector<std::size_t> select_hosts(const std::vector<Host>& hosts, bool Host::* role) {
@@ -43,6 +46,8 @@ void assign_nodes(const Scenario& scenario, const std::vector<Host>& hosts,
         scenario.is_gateway(index)
             ? make_cluster_node(NodeRole::kGateway, index - scenario.admission_count, allocate_address(host))
             : make_cluster_node(NodeRole::kAdmission, index, allocate_address(host));
+    if (scenario.is_gateway(index) && index - scenario.admission_count < scenario.book_node_count)
+      node.weight = kBookNodeWeight;
     if (has_terminal_proxy) node.public_address = allocate_address(host);
     if (has_server_proxy) node.peer_address = allocate_address(host);
     if (scenario.has_controller_cut()) node.controller_link_address = allocate_address(host);

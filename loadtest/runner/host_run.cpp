@@ -2,6 +2,7 @@
 
 #include <sched.h>
 
+#include "apps/venue/book_messages.h"
 #include "loadtest/runner/node_events.h"
 #include "loadtest/runner/service_group.h"
 #include "loadtest/runner/shard_group.h"
@@ -132,6 +133,22 @@ class HostRun {
                    [&] { return nodes_.get_ready_count() == nodes.size(); });
     events_.set_drain_marks(past_events.drain_marks);
     sample_connection_counts();  // Opens the control connections, so that no event waits for a handshake.
+    if (!plan.local_controllers.empty() && plan.local_controllers.front() == 0 && !context_.data.is_resumed())
+      place_books();
+  }
+
+  void place_books() {
+    const scenario::Scenario& scenario = config_.scenario;
+    if (scenario.book_node_count == 0) return;
+    DirectoryChange change;
+    for (std::uint32_t book = 0; book < scenario.book_count; ++book)
+      change.overrides[venue::get_book_name(book)] =
+          scenario.get_node_name(scenario.admission_count + book % scenario.book_node_count);
+    const auto outcome = std::make_shared<std::optional<DirectoryResult>>();
+    nodes_.get_controller().update_directory(change,
+                                             [outcome](const DirectoryResult& result) { *outcome = result; });
+    require_within(kStartTimeout, "the placement of the books", [&] { return outcome->has_value(); });
+    if (!(*outcome)->error.empty()) report_error("cannot place the books: " + (*outcome)->error);
   }
 
   // A node that started before the others is ready before it has its log group.

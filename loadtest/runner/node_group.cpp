@@ -36,8 +36,10 @@ SupervisedProcess::Options NodeGroup::make_options(const ClusterConfig& cluster,
                                      .line_callback = [](const std::string&) {},
                                      .nice_increment = context_.config.plan.node_nice_increment};
   if (context_.config.scenario.program.empty()) {
-    options.arguments.insert(options.arguments.begin(), {"scenario-node", "--results-file",
-                                                         context_.data.get_node_results_file(node.name)});
+    options.arguments.insert(
+        options.arguments.begin(),
+        {"scenario-node", "--results-file", context_.data.get_node_results_file(node.name), "--book-count",
+         std::to_string(context_.config.scenario.book_count)});
   } else {
     options.program = context_.config.scenario.program;
   }

@@ -49,6 +49,8 @@ struct Scenario {
   std::uint32_t gateway_count = 2;
   std::uint32_t controller_count = 1;  // Several run an etcd.
   std::uint32_t edge_count = 0;
+  std::uint32_t book_count = 0;
+  std::uint32_t book_node_count = 0;  // The first gateways, which have the books in turn and no terminals.
   Link server_link;
   bool is_traced = false;
   std::string node_settings;         // The body of the [node] table as TOML text, for the cluster file.

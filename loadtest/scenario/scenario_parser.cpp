@@ -3,7 +3,8 @@
 #include <algorithm>
 #include <list>
 
-#include "apps/venue/messages.h"
+#include "apps/venue/book_messages.h"
+#include "hst/message.h"
 #include "hst/node_settings.h"
 #include "loadtest/scenario/event_parser.h"
 #include "loadtest/scenario/value_parser.h"
@@ -16,6 +17,8 @@ namespace {
 
 constexpr std::size_t kMaxFileSize = std::size_t{64} << 20;
 constexpr std::uint32_t kMaxNodeCount = 5000;  // Of each role.
+constexpr std::uint32_t kMaxBookCount = 4096;
+constexpr std::size_t kMaxBookOrderSize = kMaxAccountMessageSize - sizeof(venue::BookTicket);
 constexpr std::size_t kMaxClassCount = 256;
 constexpr std::size_t kMaxNameSize = 40;
 constexpr std::uint32_t kMaxTerminalCount = 10'000'000;
@@ -174,6 +177,17 @@ void parse_expectations(const TomlValue& table, const std::string& prefix,
   }
 }
 
+void parse_books(const TomlValue& root, const NodeSettings& settings, Scenario& scenario) {
+  if (const auto value = root.find("book_count")) {
+    scenario.book_count = static_cast<std::uint32_t>(value->as_integer(0, kMaxBookCount));
+    if (scenario.book_count > 0 && (!settings.has_account_state || !scenario.program.empty()))
+      value->fail("requires node.account_state = true, and no node.program");
+  }
+  if (const auto value = root.find("book_node_count"))
+    scenario.book_node_count = static_cast<std::uint32_t>(
+        value->as_integer(0, std::min(scenario.book_count, scenario.gateway_count - 1)));
+}
+
 }  // namespace
 
 std::string read_scenario_text(const std::filesystem::path& path) { return read_file(path, kMaxFileSize); }
@@ -208,6 +222,7 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
     }
     scenario.node_settings = table->to_toml();
   }
+  parse_books(root, settings, scenario);
   if (const auto table = root.find("application")) {
     accept_all_keys(*table);
     scenario.application_settings = table->to_toml("application");
@@ -220,6 +235,9 @@ Scenario parse_scenario(std::string_view text, const std::filesystem::path& path
   for (const TomlValue& table : terminals.as_list()) {
     scenario.classes.push_back(parse_terminal_class(
         table, scenario, std::min(settings.max_message_size, settings.endpoint.receive_buffer_size)));
+    if (scenario.book_count > 0 && scenario.classes.back().request_size.max > kMaxBookOrderSize)
+      table.get("request_size")
+          .fail(fmt::format("with book_count, an order has at most {} bytes", kMaxBookOrderSize));
   }
   parse_optional_key(root, "trace", scenario.is_traced, parse_bool);
   if (const auto tables = root.find("events")) scenario.events = parse_events(*tables, scenario);

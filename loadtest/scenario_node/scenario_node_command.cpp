@@ -1,8 +1,8 @@
 #include "loadtest/scenario_node/scenario_node_command.h"
 
 #include "apps/venue/application.h"
+#include "loadtest/scenario_node/book_session.h"
 #include "loadtest/scenario_node/move_generator.h"
-#include "loadtest/scenario_node/scenario_session.h"
 #include "loadtest/scenario_node/sync_delay.h"
 #include "runtime/node_command.h"
 
@@ -11,10 +11,12 @@ namespace {
 
 class ScenarioApplication final : public venue::VenueApplication {
  public:
-  ScenarioApplication(Runtime& runtime, std::filesystem::path results_path)
+  ScenarioApplication(Runtime& runtime, std::filesystem::path results_path, std::uint64_t book_count)
       : VenueApplication(runtime.get_cluster().settings, std::random_device{}()),
         runtime_(runtime),
         results_path_(std::move(results_path)) {
+    for (std::uint32_t book = 0; book < book_count; ++book)
+      context_.book_names.push_back(venue::get_book_name(book));
     auto gate = std::make_unique<ReaderGate>(runtime);
     context_.gate = gate.get();
     runtime.set_authenticator(std::move(gate));
@@ -29,13 +31,21 @@ class ScenarioApplication final : public venue::VenueApplication {
     return {.name = "scenario-orders", .has_accounts = VenueApplication::get_protocol().has_accounts};
   }
 
-  std::unique_ptr<Session> create_session(const Logon& logon) override {
-    return std::make_unique<ScenarioSession>(context_, get_server(), logon);
+  std::unique_ptr<Session> create_session(const Logon& logon) override { return make_session(logon); }
+
+  std::unique_ptr<Session> restore_session(const SavedSession& saved) override { return make_session(saved); }
+
+  std::unique_ptr<Account> create_account(const std::string& name) override {
+    return has_books() ? restore_account({.account = name}) : VenueApplication::create_account(name);
   }
 
-  std::unique_ptr<Session> restore_session(const SavedSession& saved) override {
-    return std::make_unique<ScenarioSession>(context_, get_server(), saved);
+  std::unique_ptr<Account> restore_account(const SavedAccount& saved) override {
+    if (!has_books()) return VenueApplication::restore_account(saved);
+    if (venue::parse_book_name(saved.account)) return std::make_unique<venue::Book>(saved.state);
+    return std::make_unique<venue::BookTrader>(get_server(), saved.state);
   }
+
+  std::vector<std::string> list_permanent_accounts() const override { return context_.book_names; }
 
   void handle_start() override {
     results_ = std::make_unique<ResultRecorder>(runtime_, get_server(), context_.account_state_counts,
@@ -89,6 +99,13 @@ class ScenarioApplication final : public venue::VenueApplication {
   }
 
  private:
+  bool has_books() const { return !context_.book_names.empty(); }
+
+  std::unique_ptr<Session> make_session(const auto& source) {
+    if (has_books()) return std::make_unique<BookSession>(context_, get_server(), source);
+    return std::make_unique<ScenarioSession>(context_, get_server(), source);
+  }
+
   Runtime& runtime_;
   std::filesystem::path results_path_;
   ScenarioContext context_{get_orders_context()};
@@ -103,8 +120,9 @@ class ScenarioApplication final : public venue::VenueApplication {
 
 Command make_scenario_node_command() {
   const auto results_path = std::make_shared<std::filesystem::path>();
-  Command command = make_node_command("scenario-node", [results_path](Runtime& runtime) {
-    return std::make_unique<ScenarioApplication>(runtime, *results_path);
+  const auto book_count = std::make_shared<std::uint64_t>();
+  Command command = make_node_command("scenario-node", [results_path, book_count](Runtime& runtime) {
+    return std::make_unique<ScenarioApplication>(runtime, *results_path, *book_count);
   });
   command.summary = "Run one node of a scenario; hst run starts it";
   command.details =
@@ -114,6 +132,7 @@ Command make_scenario_node_command() {
   command.options.push_back({"--results-file", results_path.get(),
                              "Append each handoff's result and the counters as JSON lines",
                              Presence::kRequired});
+  command.options.push_back({"--book-count", book_count.get(), "The scenario's book_count"});
   return command;
 }
 

@@ -40,10 +40,14 @@ std::size_t ScenarioSession::handle_input(ByteView input) {
   const std::size_t order_size = OrdersSession::handle_input(input);
   if (order_size > 0 && context_.orders.has_account_state) {
     // The account also counts the orders of its other sessions.
-    const bool is_current = get_account_state<venue::OrderTotals>().order_count >= get_order_count();
+    const bool is_current = get_account_order_count() >= get_order_count();
     ++(is_current ? context_.account_state_counts.current : context_.account_state_counts.stale);
   }
   return order_size;
+}
+
+std::uint64_t ScenarioSession::get_account_order_count() const {
+  return get_account_state<venue::OrderTotals>().order_count;
 }
 
 Bytes ScenarioSession::save_state() const {

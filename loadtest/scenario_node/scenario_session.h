@@ -13,10 +13,11 @@ struct ScenarioContext {
   venue::OrdersContext& orders;
   ReaderGate* gate = nullptr;  // The Runtime owns it.
   node_results::AccountStateCounts account_state_counts;
+  std::vector<std::string> book_names;
 };
 
 // An orders session that obeys a ReaderGate, and carries the rest of a chain of handoffs in its state.
-class ScenarioSession final : public venue::OrdersSession {
+class ScenarioSession : public venue::OrdersSession {
  public:
   ScenarioSession(ScenarioContext& context, Server& server, const Logon& logon);
   ScenarioSession(ScenarioContext& context, Server& server, const SavedSession& saved);
@@ -28,6 +29,10 @@ class ScenarioSession final : public venue::OrdersSession {
   void handle_activation(ActivationCause cause) override;
   std::size_t handle_input(ByteView input) override;
   Bytes save_state() const override;
+
+ protected:
+  const ScenarioContext& get_context() const { return context_; }
+  virtual std::uint64_t get_account_order_count() const;
 
  private:
   ScenarioContext& context_;
