@@ -59,6 +59,7 @@ bool BookTrader::try_send_order(std::string_view book, BookTicket ticket, ByteVi
   append_ticket(buffer_, ticket);
   buffer_.insert(buffer_.end(), order.begin(), order.end());
   if (send_message(book, buffer_) != Status::kOk) return false;
+  if (ticket.order_index == 0) make_change(ChangeKind::kStart, ticket);
   make_change(ChangeKind::kOrder, ticket);
   return true;
 }
@@ -84,10 +85,17 @@ void BookTrader::handle_message(std::string_view, ByteView message) {
   if (ticket.order_index == get_answered_count(ticket.connection)) wake_sessions();
 }
 
+void BookTrader::handle_session_end(ConnectionId connection, const SessionEnd&) {
+  make_change(ChangeKind::kEnd, {connection});
+}
+
 void BookTrader::make_change(ChangeKind kind, const BookTicket& ticket) {
   buffer_.assign(1, static_cast<std::uint8_t>(kind));
-  if (kind == ChangeKind::kFill) append_ticket(buffer_, ticket);
-  if (kind == ChangeKind::kAnswer) StateWriter(buffer_).write_fields(ticket.connection);
+  if (kind == ChangeKind::kFill) {
+    append_ticket(buffer_, ticket);
+  } else if (kind != ChangeKind::kOrder) {
+    StateWriter(buffer_).write_fields(ticket.connection);
+  }
   apply_change(buffer_, 0);
   record_change(buffer_);
 }
@@ -95,12 +103,19 @@ void BookTrader::make_change(ChangeKind kind, const BookTicket& ticket) {
 void BookTrader::apply_change(ByteView change, std::uint32_t) {
   StateReader reader(change);
   switch (reader.read_field<ChangeKind>()) {
+    case ChangeKind::kStart:
+      connections_.try_emplace(reader.read_field<ConnectionId>());
+      break;
+    case ChangeKind::kEnd:
+      connections_.erase(reader.read_field<ConnectionId>());
+      break;
     case ChangeKind::kOrder:
       ++order_count_;
       break;
     case ChangeKind::kFill: {
       const BookTicket ticket = parse_ticket(change.subspan(1)).value();
-      connections_[ticket.connection].fills.emplace(ticket.order_index, ticket);
+      if (const auto entry = connections_.find(ticket.connection); entry != connections_.end())
+        entry->second.fills.emplace(ticket.order_index, ticket);
       ++fill_count_;
       break;
     }

@@ -37,12 +37,13 @@ class BookTrader final : public IncrementalAccount {
   std::optional<BookTicket> take_next_fill(ConnectionId connection);
 
   void handle_activation() override { wake_sessions(); }
+  void handle_session_end(ConnectionId connection, const SessionEnd& end) override;
   void handle_message(std::string_view sender, ByteView message) override;
   void apply_change(ByteView change, std::uint32_t state_version) override;
   Bytes save_state() const override;
 
  private:
-  enum class ChangeKind : std::uint8_t { kOrder, kFill, kAnswer };
+  enum class ChangeKind : std::uint8_t { kStart, kOrder, kFill, kAnswer, kEnd };
   struct ConnectionFills {
     std::uint32_t answered_count = 0;
     std::map<std::uint32_t, BookTicket> fills;  // By order index.
@@ -54,7 +55,7 @@ class BookTrader final : public IncrementalAccount {
   Server& server_;
   std::uint64_t order_count_ = 0;
   std::uint64_t fill_count_ = 0;
-  std::map<ConnectionId, ConnectionFills> connections_;
+  std::map<ConnectionId, ConnectionFills> connections_;  // From the first order to the session's end.
   Bytes buffer_;
 };
 

@@ -17,23 +17,33 @@ std::string describe_messages(bool is_fill, std::uint32_t book, ConnectionId con
                      is_fill ? "fills from" : "orders to", venue::get_book_name(book));
 }
 
+struct SortedRange : MessageRange {
+  std::size_t position = 0;
+};
+
 auto get_channel(const MessageRange& range) { return std::tuple{range.trader, range.book, range.is_fill}; }
 
+// Clang rejects the std::stable_sort of libstdc++ 12.
+void sort_stably(std::vector<SortedRange>& ranges, const auto& get_key) {
+  for (std::size_t index = 0; index < ranges.size(); ++index) ranges[index].position = index;
+  std::ranges::sort(ranges, {},
+                    [&](const SortedRange& range) { return std::pair{get_key(range), range.position}; });
+}
+
 // Sorted by sender and receiver, and then in the order in which the receiver has handled them.
-std::vector<MessageRange> sort_message_ranges(std::span<const LogCopy* const> copies) {
+std::vector<SortedRange> sort_message_ranges(std::span<const LogCopy* const> copies) {
   // The records of one account epoch are in one log, and `copies` has its generations in order.
-  std::vector<MessageRange> ranges;
-  for (const LogCopy* copy : copies)
-    ranges.insert(ranges.end(), copy->messages.begin(), copy->messages.end());
-  std::stable_sort(ranges.begin(), ranges.end(), [](const MessageRange& left, const MessageRange& right) {
-    return std::pair{get_channel(left), left.account_epoch} <
-           std::pair{get_channel(right), right.account_epoch};
-  });
+  std::vector<SortedRange> ranges;
+  for (const LogCopy* copy : copies) {
+    for (const MessageRange& range : copy->messages) ranges.push_back({range});
+  }
+  sort_stably(ranges,
+              [](const MessageRange& range) { return std::pair{get_channel(range), range.account_epoch}; });
   return ranges;
 }
 
 // Covers the order of different connections, and the sequence numbers that the feed reports.
-void check_channels(std::span<const MessageRange> ranges, Violations& violations) {
+void check_channels(std::span<const SortedRange> ranges, Violations& violations) {
   MessageRange previous{.first_message_number = 1};
   for (const MessageRange& range : ranges) {
     if (get_channel(range) != get_channel(previous)) previous = {.first_message_number = 1};
@@ -101,11 +111,9 @@ void check_book_sequences(ConnectionId connection, std::uint32_t book, const Boo
 
 void check_books(const History& history, std::span<const LogCopy* const> copies,
                  std::span<const DeliveredRange> orders, std::uint32_t book_count, CheckResult& result) {
-  std::vector<MessageRange> messages = sort_message_ranges(copies);
+  std::vector<SortedRange> messages = sort_message_ranges(copies);
   check_channels(messages, result.violations);
-  std::stable_sort(messages.begin(), messages.end(), [](const MessageRange& left, const MessageRange& right) {
-    return left.connection < right.connection;
-  });
+  sort_stably(messages, [](const MessageRange& range) { return range.connection; });
 
   std::map<ConnectionId, std::uint64_t> answered_counts;
   for (const DeliveredRange& range : orders) answered_counts.try_emplace(range.connection);
