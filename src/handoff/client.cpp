@@ -63,6 +63,8 @@ void ClientHandoff::write_source_frames(TimePoint now, Writer& frames) {
 }
 
 void ClientHandoff::write_target_frames(TimePoint now, bool is_source_lost, Writer& frames) {
+  if (is_source_lost && !std::exchange(is_source_lost_, true) && get_state() == kConsented)
+    probe_timer_.start();
   if (probe_timer_.poll_due(now, get_probe_schedule()))
     frames.write_tagged(ProbeFrame{now - start_time_, is_source_lost});
 }
@@ -71,6 +73,8 @@ RepeatSchedule ClientHandoff::get_probe_schedule() const {
   if (get_state() == kProbing) return host_.get_stream().get_repeat_schedule();
   RetransmissionTimeout timeout = get_ready_schedule().timeout;
   timeout.answer_delay = kConsentedProbeInterval;
+  // The queue of a source that was fenced for its delay no longer matters.
+  if (is_source_lost_) timeout.queue_delay = {};
   return {timeout};
 }
 

@@ -43,6 +43,7 @@ class ClientHandoff {
   Duration consent_timestamp_{};  // Since start_time_.
   RepeatTimer probe_timer_;
   RepeatTimer ready_timer_;
+  bool is_source_lost_ = false;
   ReadyFrame consent_;
   bool is_outcome_from_server_ = false;
 };
