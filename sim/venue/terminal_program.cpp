@@ -77,12 +77,14 @@ void Terminal::handle_closed(const Closed& closed) {
     history_.has_ended = true;
     return;
   }
-  const JustifiedFailures justified = venue_.get_justified_failures();
+  JustifiedFailures justified = venue_.get_justified_failures();
+  justified.may_fail_over |= venue_.was_on_ejected_node(history_);
   // The operator may drain every admission node or every gateway.
   const bool is_refused_logon =
       !was_connected_ &&
       (closed.reason_code == ReasonCode::kDraining || closed.reason_code == ReasonCode::kNoTarget ||
-       (closed.reason_code == ReasonCode::kStorageUnavailable && justified.may_fail_over));
+       (closed.reason_code == ReasonCode::kStorageUnavailable &&
+        (justified.may_fail_over || !venue_.ejection_times.empty())));
   // The failover of another terminal, or a logon elsewhere, has voided a turn.
   const bool is_fenced_with_account = venue_.has_accounts && justified.may_fail_over;
   SIM_REQUIRE(is_refused_logon || is_fenced_with_account || venue_.has_server_crashed ||

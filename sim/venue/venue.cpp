@@ -126,6 +126,11 @@ void Venue::write_fills(Host& node) {
   node.schedule_task({}, [&node] { node.get_program<ServerProgram>().get_application().write_fills(); });
 }
 
+void Venue::shed_load(Host& node, const ShedLoad& request) {
+  node.schedule_task({},
+                     [&node, request] { node.get_program<ServerProgram>().get_server().shed_load(request); });
+}
+
 void Venue::restart_node(Host& node) {
   node.schedule_task({}, [this, &node] {
     if (node.was_cloned()) return;

@@ -27,6 +27,7 @@ class Venue {
   void set_directory(DirectoryState directory);
   void change_directory(const DirectoryChange& change);
   void write_fills(Host& node);
+  void shed_load(Host& node, const ShedLoad& request);
   // Acts like SIGTERM, and starts the node again when it has exited.
   void restart_node(Host& node);
   void wait_for_restarts();

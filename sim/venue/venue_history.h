@@ -54,9 +54,19 @@ struct VenueHistory {
   JustifiedFailures get_justified_failures() const {
     JustifiedFailures justified = faults.get_justified_failures();
     justified.may_time_out |= has_shutdown;
-    justified.may_fail_over |= has_ejection;
     justified.may_lack_final_offset |= has_server_crashed && !is_replicated;
     return justified;
+  }
+
+  // Whether a session of `terminal`, or one that shares its account's state, has been on an ejected node.
+  bool was_on_ejected_node(const TerminalHistory& terminal) const {
+    return std::ranges::any_of(sessions, [&](const SessionHistory& session) {
+      const auto entry = ejection_times.find(session.host);
+      // The client may not have learned of the session's end.
+      return entry != ejection_times.end() && session.end_time > entry->second - 1s &&
+             (session.terminal == &terminal ||
+              (has_accounts && session.terminal->account == terminal.account));
+    });
   }
 
   // The node may drain without a DrainRequest from now on.
@@ -73,7 +83,7 @@ struct VenueHistory {
   bool has_messages = false;
   bool has_server_crashed = false;
   bool has_shutdown = false;
-  bool has_ejection = false;
+  std::map<HostIndex, TimePoint> ejection_times;  // Of each node's first ejection.
   bool may_terminals_finish = false;
   bool has_lost_admission_nodes = false;  // All of them, for good.
   std::deque<TerminalHistory> terminals;

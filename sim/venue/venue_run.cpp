@@ -165,7 +165,7 @@ class VenueRun {
       case 4:
         return venue_.send_request(gateway, RebalanceRequest{.policy = draw_policy()});
       case 5:
-        return change_drain_mark(gateway);
+        return random_.draw_bool(0.25) ? shed_load(gateway) : change_drain_mark(gateway);
       case 6:
         return venue_.change_directory({.overrides = {{account, gateway.get_name()}}});
       case 7:
@@ -191,10 +191,19 @@ class VenueRun {
   void change_drain_mark(const Host& gateway) {
     const bool is_marked = random_.draw_bool(0.6);
     const bool is_ejected = is_marked && random_.draw_bool(0.3);
-    history_.has_ejection |= is_ejected;
-    if (is_ejected) ++history_.coverage["ejection"];
+    if (is_ejected) {
+      history_.ejection_times.try_emplace(gateway.get_index(), simulation_.get_time());
+      ++history_.coverage["ejection"];
+    }
     venue_.change_directory({.drain_marks = {{gateway.get_name(), is_marked},
                                              {make_ejection_mark(gateway.get_name()), is_ejected}}});
+  }
+
+  // The request may precede the mark, or outlast it.
+  void shed_load(Host& gateway) {
+    venue_.change_directory({.drain_marks = {{make_warm_mark(gateway.get_name()), random_.draw_bool(0.7)}}});
+    venue_.shed_load(gateway,
+                     {random_.draw_fraction(), random_.draw_choice({0.0, 1e9}), {draw_gateway().get_name()}});
   }
 
   // Further drains and undrains may arrive while the first is moving connections.
