@@ -107,6 +107,12 @@ std::vector<Command> make_subcommands(const std::shared_ptr<CtlOptions>& options
        .summary = "Return nodes to service and move their accounts back",
        .options = {nodes, rate, duration, timeout},
        .run = bind_method(options, &CtlSession::undrain_nodes)},
+      {.name = "eject",
+       .summary = "Drain a gateway that is too slow to hand off, and let its terminals fail over",
+       .details =
+           "It does not wait for the connections. The gateway returns after 2 minutes, or with \"undrain\".",
+       .options = {{"NODE", &options->node, "Gateway name", Presence::kRequired}},
+       .run = bind_method(options, &CtlSession::eject_gateway)},
       {.name = "move",
        .summary = "Move an account to a gateway",
        .details = "Sets an override, so that later logons and rebalances also use that gateway.",

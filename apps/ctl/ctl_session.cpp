@@ -89,6 +89,19 @@ int CtlSession::undrain_nodes() {
                       nodes);
 }
 
+int CtlSession::eject_gateway() {
+  const std::string& name = options_.node;
+  require_directory();
+  const Directory& directory = controller_.get_directory();
+  if (directory.has_drain_mark(name) && !directory.has_drain_mark(make_ejection_mark(name)))
+    throw_invalid_input(R"({} is draining; run "hst ctl undrain" first)", name);
+  if (directory.find_gateway({}, [&](const ClusterNode& node) { return node.name != name; }) == nullptr)
+    throw_invalid_input("cannot eject {}, because no other gateway is serving", name);
+  run_command([&](const DirectoryCallback& callback) { controller_.eject_gateway(name, callback); });
+  print_count(format_, "ejected_count", 1);
+  return finish_command();
+}
+
 int CtlSession::move_account() {
   const std::string& account = get_account();
   const std::string& gateway = options_.node;

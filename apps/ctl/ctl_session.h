@@ -39,6 +39,7 @@ class CtlSession : private BlockingClient {
   int locate_account();
   int drain_nodes();
   int undrain_nodes();
+  int eject_gateway();
   int move_account();
   int rebalance_connections();
   int clear_overrides();

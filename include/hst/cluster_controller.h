@@ -102,10 +102,12 @@ class ClusterController {
   // Moves every connection to its account's placement.
   void rebalance_connections(const RebalanceRequest& request, const Callback& callback);
 
-  // The callbacks of the next five run when the connected nodes have applied the change, or after the reply
+  // The callbacks of the next six run when the connected nodes have applied the change, or after the reply
   // timeout. For a revocation, all members must have saved it.
   void update_directory(const DirectoryChange& change, const DirectoryCallback& callback);
   void clear_overrides(const DirectoryCallback& callback);
+  // Does what the controller does to a gateway that cannot hand off. It has no effect on a draining one.
+  void eject_gateway(const std::string& name, const DirectoryCallback& callback);
   // Replaces the members. A node that is neither drained nor in `lost_nodes` cannot be removed.
   void publish_nodes(const std::vector<ClusterNode>& nodes, const NodeNames& lost_nodes,
                      const DirectoryCallback& callback);

@@ -288,8 +288,9 @@ class Endpoint {
   TimePoint get_peer_overload_time() const;
   // While `is_busy`, queue_datagram() asks new clients to try again later, as it does under overload.
   void set_busy(bool is_busy);
-  // While `is_ejected`, a long queue delay counts toward a failover_timeout instead of extending it.
-  void set_ejected(bool is_ejected);
+  // Tells a resumable client that this server has stalled for `stall_duration`. The client asks the log group
+  // for a fence once that exceeds its failover_timeout. The request ends within 4 s.
+  Status request_failover(ConnectionHandle handle, Duration stall_duration);
   // Whether the process can exit without harm: at most `ignored_handle_count` handles are valid, no peer is
   // waiting for a last packet, and the delivery store has received every record.
   bool is_quiescent(std::size_t ignored_handle_count = 0) const;

@@ -14,9 +14,10 @@ struct NodeLoad {
   // The mean time from an order's arrival until it is saved, less twice the node's shortest recent one. It
   // thus measures queues, and not the distance to the members of the log group.
   Duration order_delay{};
-  double order_rate = 0;            // Per second, over the last few seconds.
-  Duration queue_delay{};           // The wait for the node's own CPU, without that for commits.
-  std::uint64_t handoff_count = 0;  // Of the committed handoffs from this process.
+  double order_rate = 0;             // Per second, over the last few seconds.
+  Duration queue_delay{};            // The wait for the node's own CPU, without that for commits.
+  std::uint64_t handoff_count = 0;   // Of the committed handoffs from this process.
+  std::vector<std::string> members;  // From kMinWarmDelay on, the other members of the node's log group.
 };
 
 // From this order_delay on, a gateway reports its load more often.

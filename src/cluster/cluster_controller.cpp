@@ -325,6 +325,11 @@ void ClusterController::clear_overrides(const DirectoryCallback& callback) {
   send_command({.request = controller::ChangeDirectory{.clears_overrides = true}}, callback);
 }
 
+void ClusterController::eject_gateway(const std::string& name, const DirectoryCallback& callback) {
+  check_nodes({name}, NodeRole::kGateway);
+  send_command({.request = controller::SetEjection{name, /*is_ejected=*/true}}, callback);
+}
+
 void ClusterController::publish_nodes(const std::vector<ClusterNode>& nodes, const NodeNames& lost_nodes,
                                       const DirectoryCallback& callback) {
   send_command({.request = controller::PublishNodes{nodes, lost_nodes}}, callback);

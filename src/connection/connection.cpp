@@ -400,7 +400,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     if (const Duration delay = get_queue_delay();
         delay > 0s && peer_capabilities_.contains(Capability::kQueueDelay))
       packet.frames.write_tagged(
-          QueueDelayFrame{context_.is_ejected && is_recorded_ ? std::min(delay, kMaxEjectedDelay) : delay});
+          QueueDelayFrame{has_failover_request() ? std::min(delay, kMaxEjectedDelay) : delay});
     if (sends_data) write_stream(packet);
   } else if (datagram_size > 0) {
     datagrams_->write_frames(packet);

@@ -79,6 +79,8 @@ class Connection : public HandoffHost {
   void trace_transition(TraceRecord record) final;
 
  protected:
+  void request_reply() { is_reply_due_ = true; }
+  virtual bool has_failover_request() const { return false; }
   // How much of the stream this side may use, as far as the handshake and handoffs are concerned.
   enum class Access : std::uint8_t {
     kNone,      // Not yet connected, or not yet the owner.

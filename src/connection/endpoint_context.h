@@ -91,7 +91,6 @@ struct EndpointContext {
   SharedResumeKeys shared_resume_keys;
   HandoffCredit handoff_credit;
   Duration queue_delay{};       // See Endpoint::get_queue_delay.
-  bool is_ejected = false;      // See Endpoint::set_ejected.
   Duration scheduling_delay{};  // The part of `queue_delay` for which the process waits for a core.
   TimePoint socket_overflow_time = kImmediately;  // When the socket last dropped a datagram.
   bool is_store_poll_due = false;

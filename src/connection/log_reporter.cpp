@@ -9,11 +9,18 @@ namespace {
 constexpr Duration kReportInterval = 4s;
 // A report waits for a packet with few other frames, because a group can fill a third of one.
 constexpr std::size_t kMaxAccompanyingSize = kBaseDatagramSize / 10;
-// An ejected node with a shorter queue can hand off its connections, which costs their clients less than a
-// failover.
-constexpr Duration kMaxHandoffQueueDelay = 700ms;
+// Both are far below the default liveness_timeout, at which a stall ends a connection without a fence.
+constexpr Duration kMaxRequestedStall = 2s;
+constexpr Duration kMaxStallAge = 4s;
 
 }  // namespace
+
+void LogReporter::request_failover(TimePoint now, Duration stall_duration) {
+  if (has_failover_request(now)) stall_duration = std::max(stall_duration, now - stall_start_time_);
+  stall_start_time_ = now - std::min(stall_duration, kMaxRequestedStall);
+}
+
+bool LogReporter::has_failover_request(TimePoint now) const { return stall_start_time_ > now - kMaxStallAge; }
 
 void LogReporter::attach_frames(const EndpointContext& context, Epoch epoch, Capabilities client_capabilities,
                                 const SocketAddress& client_address, bool has_welcome, Writer& frames) {
@@ -30,7 +37,8 @@ void LogReporter::attach_frames(const EndpointContext& context, Epoch epoch, Cap
   Duration stall_duration = context.recorder.is_commit_overdue(context.now)
                                 ? context.now - context.recorder.get_wait_start_time()
                                 : 0s;
-  if (context.is_ejected) stall_duration += context.queue_delay - kMaxHandoffQueueDelay;
+  if (has_failover_request(context.now))
+    stall_duration = std::max(stall_duration, context.now - stall_start_time_);
   // No other member can answer for a group of one, so its client gains nothing by giving up.
   if (stall_duration > 0s && context.find_local_group()->members.size() > 1)
     frames.write_tagged(StallFrame{stall_duration});

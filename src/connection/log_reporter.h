@@ -15,6 +15,9 @@ class LogReporter {
 
   // Every record of the ownership follows it.
   std::uint64_t get_first_position() const { return first_position_; }
+  // See Endpoint.
+  void request_failover(TimePoint now, Duration stall_duration);
+  bool has_failover_request(TimePoint now) const;
   // Adds to a packet that is sent for another reason. `has_welcome` says that it carries the ticket.
   void attach_frames(const EndpointContext& context, Epoch epoch, Capabilities client_capabilities,
                      const SocketAddress& client_address, bool has_welcome, Writer& frames);
@@ -25,6 +28,7 @@ class LogReporter {
 
  private:
   TimePoint report_time_;
+  TimePoint stall_start_time_ = TimePoint::min();  // Of the last request_failover().
   const std::uint64_t first_position_;
   const std::uint64_t first_group_version_;
   std::uint8_t key_packet_count_ = 3;  // How many more packets carry the keys.

@@ -538,6 +538,13 @@ Status ServerConnection::waive_client_confirmation() {
   return apply_input<Leaving>(std::mem_fn(&SourceHandoff::waive_client_confirmation));
 }
 
+Status ServerConnection::request_failover(Duration stall_duration) {
+  if (!is_resumable() || !is_established() || has_ended()) return Status::kInvalidState;
+  log_reporter_.request_failover(context_.now, stall_duration);
+  request_reply();
+  return Status::kOk;
+}
+
 Status ServerConnection::accept_handoff() {
   if (std::holds_alternative<Resuming>(state_))
     return apply_input<Resuming>(

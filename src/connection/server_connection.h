@@ -74,6 +74,7 @@ class ServerConnection final : public Connection {
   Status freeze(Epoch epoch, ByteView application_state);
   Status cancel_handoff();
   Status waive_client_confirmation();
+  Status request_failover(Duration stall_duration);
   Status accept_handoff();
   Status refuse_handoff(const Reason& reason);
 
@@ -98,6 +99,7 @@ class ServerConnection final : public Connection {
   };
 
   Access get_access() const override;
+  bool has_failover_request() const override { return log_reporter_.has_failover_request(context_.now); }
   bool is_flushing() const override;
   CloseCause handle_end(CloseCause cause) override;
   bool is_close_cause_final() const override;

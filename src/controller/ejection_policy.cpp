@@ -42,7 +42,7 @@ std::vector<SetEjection> plan_ejections(const GatewaySurvey& survey) {
   if (!survey.has_room) return requests;
   for (const GatewaySurvey::Gateway& gateway : survey.gateways) {
     if (ejected_count >= std::max<std::size_t>(1, survey.gateways.size() / kGatewaysPerEjection)) break;
-    if (!gateway.is_available || gateway.load.order_delay == Duration{} ||
+    if (!gateway.is_available || gateway.load.order_delay == Duration{} || !gateway.has_prompt_members ||
         gateway.get_relative_rate() > survey.max_normal_rate || !has_shedding_failed(gateway.history))
       continue;
     requests.push_back({gateway.record.node.name, true});

@@ -83,6 +83,13 @@ GatewaySurvey survey_gateways(const ClusterState::NodeMap& nodes, GatewayHistori
   std::size_t room_count = 0;
   for (auto& [order_delay, gateway] : gateways) {
     gateway.has_room = gateway.is_available && !gateway.record.is_warm && survey.limits.has_room(order_delay);
+    const std::vector<std::string>& members = gateway.load.members;
+    const std::size_t prompt_count = std::ranges::count_if(members, [&](const std::string& name) {
+      const auto entry = histories.find(name);
+      return is_connected(name) && (entry == histories.end() ||
+                                    survey.limits.compute_ratio(entry->second.get_load(now).order_delay) < 1);
+    });
+    gateway.has_prompt_members = prompt_count >= std::min(members.size(), (members.size() + 1) / 2 + 1);
     survey.gateways.push_back(gateway);
     if (!gateway.has_room) continue;
     ++room_count;

@@ -56,6 +56,7 @@ struct GatewaySurvey {
     NodeLoad load;
     bool is_available;  // It is serving, and has a subscription.
     bool has_room = false;
+    bool has_prompt_members = false;  // They can commit a fence without it, and take its resumes.
 
     double get_relative_rate() const { return load.order_rate / record.node.weight; }
   };

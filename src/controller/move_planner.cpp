@@ -43,10 +43,12 @@ LoadMoves plan_moves(const GatewaySurvey& survey) {
       survey.gateways, [](const GatewaySurvey::Gateway& gateway) { return gateway.record.is_warm; });
   LoadMoves moves;
   for (const GatewaySurvey::Gateway& gateway : survey.gateways) {
-    const auto& [record, history, load, is_available, has_room] = gateway;
+    const NodeRecord& record = gateway.record;
+    const GatewayHistory& history = gateway.history;
+    const NodeLoad& load = gateway.load;
     if (history.warm_period.is_expired(survey.time) && survey.limits.has_room(load.order_delay))
       moves.marks.push_back({record.node.name, false});
-    if (!survey.has_room || !is_available || !has_warm_reports(gateway, survey.limits)) continue;
+    if (!survey.has_room || !gateway.is_available || !has_warm_reports(gateway, survey.limits)) continue;
     if (!record.is_warm) {
       const bool may_be_marked = warm_count < max_warm_count && load.order_rate >= kMinWarmOrderRate;
       if (!may_be_marked && !history.is_persistently_slow()) continue;

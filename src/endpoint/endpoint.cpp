@@ -308,7 +308,9 @@ void Endpoint::report_socket_overflow() { implementation_->report_socket_overflo
 
 void Endpoint::set_busy(bool is_busy) { implementation_->set_busy(is_busy); }
 
-void Endpoint::set_ejected(bool is_ejected) { implementation_->get_context().is_ejected = is_ejected; }
+Status Endpoint::request_failover(ConnectionHandle handle, Duration stall_duration) {
+  return implementation_->call_server(handle, &ServerConnection::request_failover, stall_duration);
+}
 
 bool Endpoint::is_quiescent(std::size_t ignored_handle_count) const {
   const core::EndpointContext& context = implementation_->get_context();

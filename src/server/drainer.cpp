@@ -1,5 +1,6 @@
 #include "server/drainer.h"
 
+#include "server/account_keeper.h"
 #include "support/logging.h"
 
 namespace hst::server {
@@ -9,6 +10,8 @@ constexpr Duration kDrainRetryInterval = std::chrono::seconds{1};
 // The mark of `hst ctl drain` can reach this node through another before the request does. This is five times
 // the default reply timeout, for a command that contacts hundreds of nodes.
 constexpr Duration kMaxRequestDelay = std::chrono::seconds{10};
+// Orders wait for less in the handoffs of an ejected node with a shorter delay than in a failover.
+constexpr Duration kMinFailoverDelay = std::chrono::milliseconds{300};
 
 }  // namespace
 
@@ -51,7 +54,7 @@ void Drainer::set_disk_space_low(bool is_low) {
 }
 
 void Drainer::follow_drain_mark() {
-  context_.endpoint.set_ejected(context_.directory.has_drain_mark(make_ejection_mark(context_.self.name)));
+  if (is_ejected()) ejection_timer_.set_timeout({});
   const bool has_drain_mark = context_.directory.has_drain_mark(context_.self.name);
   if (std::exchange(has_drain_mark_, has_drain_mark) == has_drain_mark) return;
   if (!has_drain_mark) return end_drain();
@@ -59,6 +62,30 @@ void Drainer::follow_drain_mark() {
   mark_count_ = start_count();
   mark_timer_.set_timeout(kMaxRequestDelay);
   start_drain({});
+}
+
+bool Drainer::is_ejected() const {
+  return context_.directory.has_drain_mark(make_ejection_mark(context_.self.name));
+}
+
+// A quiet client would otherwise notice the delay only with its next order.
+void Drainer::request_failovers() {
+  if (!is_ejected()) return;
+  ejection_timer_.set_timeout(kDrainRetryInterval);
+  const Duration delay = std::max(context_.endpoint.get_queue_delay(),
+                                  context_.metrics.order_latency.get_recent_delay(context_.get_time()));
+  if (delay < kMinFailoverDelay) return;
+  const std::vector<SessionHost*> hosts = context_.sessions.select_hosts(&SessionHost::is_owned);
+  // The state of such an account stays here until the handoff, so a resumed session would only wait for it.
+  std::set<std::string_view> skipped_accounts;
+  for (const SessionHost* host : hosts) {
+    if (!host->flags.is_resumable && context_.accounts.is_owner(host->state.account))
+      skipped_accounts.insert(host->state.account);
+  }
+  for (const SessionHost* host : hosts) {
+    if (!skipped_accounts.contains(host->state.account))
+      context_.endpoint.request_failover(host->handle, delay);
+  }
 }
 
 void Drainer::handle_arrival() {

@@ -16,7 +16,8 @@ class Drainer {
   void end_drain();
   void start_shutdown(bool moves_connections);
   void set_disk_space_low(bool is_low);
-  // Starts or ends a drain if the node's drain mark has changed.
+  // Starts or ends a drain if the node's drain mark has changed. A slow node with an ejection mark also asks
+  // its resumable clients to fail over.
   void follow_drain_mark();
   // A resume arrives even during a drain.
   void handle_arrival();
@@ -37,6 +38,8 @@ class Drainer {
  private:
   enum class Cause : std::uint8_t { kRequest, kLowDiskSpace, kShutdown };
 
+  bool is_ejected() const;
+  void request_failovers();
   void start_operation();
   void retry_drain();
 
@@ -52,6 +55,7 @@ class Drainer {
   std::vector<std::weak_ptr<MoveProgress>> counts_;
   std::shared_ptr<const MoveProgress> mark_count_;  // Awaits the request of the command that set the mark.
   Timer mark_timer_{context_.timers, [this] { mark_count_.reset(); }};
+  Timer ejection_timer_{context_.timers, [this] { request_failovers(); }};
   Timer retry_timer_{context_.timers, [this] { retry_drain(); }};
 };
 

@@ -275,9 +275,16 @@ std::optional<NodeLoad> Server::poll_load() {
       metrics.order_latency.poll_delay(implementation_->endpoint, get_time());
   if (!delay) return std::nullopt;
   const auto handoffs = metrics.attempts_by_outcome.find(to_string(HandoffOutcome::kCommitted));
-  return NodeLoad{*delay, metrics.order_rate.get_rate(get_time()),
-                  implementation_->endpoint.get_queue_delay(),
-                  handoffs == metrics.attempts_by_outcome.end() ? 0 : handoffs->second};
+  NodeLoad load{*delay, metrics.order_rate.get_rate(get_time()), implementation_->endpoint.get_queue_delay(),
+                handoffs == metrics.attempts_by_outcome.end() ? 0 : handoffs->second};
+  const ReplicatedLog* log = implementation_->config.replicated_log;
+  const LogGroup* group = log != nullptr ? log->find_group(log->get_incarnation()) : nullptr;
+  if (*delay >= kMinWarmDelay && group != nullptr) {
+    for (const LogMember& member : group->members) {
+      if (member.name != get_node().name) load.members.push_back(member.name);
+    }
+  }
+  return load;
 }
 
 void Server::shed_load(const ShedLoad& request) {

@@ -27,10 +27,19 @@ TEST(EjectionTest, TerminalsLeaveAGatewayThatCannotHandOff) {
   constexpr double kCpuShare = 0.1;
   EXPECT_GE(run_slow_gateway(kCpuShare, /*ejects_slow_gateways=*/false).values.at(kRecoveryTime), 8);
   const LoadResult result = run_slow_gateway(kCpuShare, /*ejects_slow_gateways=*/true);
-  EXPECT_LE(result.values.at(kRecoveryTime), 5);
+  EXPECT_LE(result.values.at(kRecoveryTime), 4);
   EXPECT_GT(result.values.at("3 fault failovers"), 0);
   EXPECT_EQ(result.values.at("all failed terminals"), 0);
   EXPECT_EQ(result.values.at("all unanswered orders"), 0);
+}
+
+// Its first handoffs are in progress at the fence, and their clients have learned its queue delay.
+TEST(EjectionTest, UnfinishedHandoffDoesNotDelayTheFailover) {
+  set_log_level(LogLevel::kOff);
+  const LoadResult result = run_load(
+      {.gateway_count = 3, .slow_cpu_share = 0.1, .ejects_slow_gateways = true, .fault_duration = 3s},
+      /*seed=*/1, /*classifies_packets=*/false);
+  EXPECT_LT(std::ranges::max(result.latencies.at("3 fault handoff_delay algorithmic")), 2500ms);
 }
 
 LoadResult run_slow_machine(LoadConfig config) {

@@ -57,6 +57,17 @@ def test_slow_gateway_is_ejected_until_an_undrain(cluster: Cluster) -> None:
 
 
 @register_case
+def test_operator_ejects_a_gateway(cluster: Cluster) -> None:
+    cluster.start_cluster(eject_slow_gateways=False)
+    client = start_clients(cluster)[0]
+    cluster.check_ctl("eject", "gateway-0")
+    assert get_state(cluster, "gateway-0") == "ejected"
+    assert wait_until(lambda: list_gateways(cluster, "desk-0") in (["gateway-1"], ["gateway-2"]))
+    assert client.exchange_bytes(b"order")
+    assert "does not have the role gateway" in cluster.run_hst("ctl", "eject", "admission-0").errors
+
+
+@register_case
 def test_setting_keeps_a_slow_gateway_in_service(cluster: Cluster) -> None:
     cluster.start_cluster(eject_slow_gateways=False)
     assert not trade_beside_pauses(cluster, start_clients(cluster), max_pause_count=8)

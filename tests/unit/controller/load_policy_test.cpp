@@ -175,6 +175,19 @@ TEST(EjectionPolicyTest, EjectsOnlyAGatewayThatIsSlowerThanComparableOnes) {
        [](Gateways& gateways) { gateways.loads["1"].order_delay = gateways.loads["2"].order_delay = 60ms; },
        false},
       {"most peers are down", [](Gateways& gateways) { gateways.disconnected_names = {"1", "2"}; }, false},
+      {"prompt members", [](Gateways& gateways) { gateways.loads["0"].members = {"1", "admission"}; }, true},
+      {"a slow member",
+       [](Gateways& gateways) {
+         gateways.loads["0"].members = {"1", "2"};
+         gateways.loads["1"].order_delay = 60ms;
+       },
+       false},
+      {"an absent member",
+       [](Gateways& gateways) {
+         gateways.loads["0"].members = {"1", "admission"};
+         gateways.disconnected_names = {"admission"};
+       },
+       false},
       {"an admission node", [](Gateways& gateways) { gateways.nodes["0"].node.role = NodeRole::kAdmission; },
        false},
   };
