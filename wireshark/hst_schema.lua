@@ -90,5 +90,6 @@ return {
     [0x88] = "TAKEOVER_REPLY" .. QUESTION .. " takeover_result:takeover_result owner_active:boolean"
       .. " successor_epoch successor_incarnation:id successor_position masked_status_key:secret" .. GROUP
       .. " mac:mac",
+    [0x89] = "CLOSE_QUERY" .. QUESTION .. " code group_version member_index mac:mac",
   },
 }

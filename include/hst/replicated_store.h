@@ -206,7 +206,7 @@ class ReplicatedStore : public DeliveryStore {
 
   // Like append_record().
   virtual void append_ownership_record(const OwnershipRecord& record) = 0;
-  // The client has closed an ownership of this incarnation, whose fence would void the record of that.
+  // The client has closed `ownership`, whose owner may be unable to commit the record of that.
   virtual void handle_fenced_close(const OwnershipId& ownership, ReasonCode reason_code) = 0;
   // How much the store has added to the open batch by itself since the last call.
   virtual std::size_t take_own_record_size() { return 0; }

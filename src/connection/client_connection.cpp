@@ -476,7 +476,10 @@ void ClientConnection::update_timers() {
   update_close_state();
   if (failover_) monitor_owner();
   if (resolver_ && is_closed()) {
-    if (const auto result = resolver_->poll_result()) report_final_offset(*result);
+    const bool has_closed = close_state_->get_cause() == CloseCause::kClosedLocally;
+    if (const auto result = resolver_->poll_result(has_closed ? std::optional{close_state_->get_reason().code}
+                                                              : std::nullopt))
+      report_final_offset(*result);
   }
   retired_channels_.remove_expired(context_.now);
 }

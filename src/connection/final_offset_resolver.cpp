@@ -26,7 +26,7 @@ void FinalOffsetResolver::handle_last_ack(Epoch epoch, StreamOffset saved_offset
   in_doubt_.begin = std::max(in_doubt_.begin, saved_offset);
 }
 
-std::optional<FinalOffsetResolved> FinalOffsetResolver::poll_result() {
+std::optional<FinalOffsetResolved> FinalOffsetResolver::poll_result(std::optional<ReasonCode> close_code) {
   const TimePoint now = context_.now;
   const auto is_pending = [](const Entry& entry) { return has_state(entry.owner, DeliveryState::kPending); };
   if (std::ranges::none_of(get_relevant_owners(), is_pending)) return FinalOffsetResolved{combine_answers()};
@@ -42,7 +42,10 @@ std::optional<FinalOffsetResolved> FinalOffsetResolver::poll_result() {
     const bool is_lookup_due = lookup_delay_.has_expired(now);
     for (const Entry& entry : get_relevant_owners()) {
       if (!is_pending(entry)) continue;
-      entry.owner.send_fence(context_);
+      const bool reports_close = close_code && entry.owner.has_group();
+      if (reports_close) entry.owner.send_close(context_, *close_code);
+      // Only a fence makes a member ask for a log that it lacks.
+      if (!reports_close || is_lookup_due) entry.owner.send_fence(context_);
       if (is_lookup_due)
         entry.owner.send_lookup(context_, lookup_addresses_[lookup_count_ % lookup_addresses_.size()]);
     }

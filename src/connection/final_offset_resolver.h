@@ -30,7 +30,8 @@ class FinalOffsetResolver {
   void handle_last_ack(Epoch epoch, StreamOffset saved_offset);
 
   // Sends the queries that are due. Returns the result after the last answer or final_offset_timeout.
-  std::optional<FinalOffsetResolved> poll_result();
+  // `close_code` is set if the client has closed the connection.
+  std::optional<FinalOffsetResolved> poll_result(std::optional<ReasonCode> close_code);
   // The owner of the highest epoch that is known to have been active, or null.
   const PossibleOwner* find_last_active_owner() const;
   TimePoint get_deadline() const {

@@ -107,6 +107,14 @@ void PossibleOwner::send_fence(EndpointContext& context) const {
   query_owner(context, /*is_fence=*/true);
 }
 
+void PossibleOwner::send_close(EndpointContext& context, ReasonCode reason_code) const {
+  for (std::size_t index = 0; index < group_.members.size(); ++index) {
+    const CloseQueryPacket query{question_, reason_code, group_.version, static_cast<std::uint8_t>(index)};
+    context.send_cleartext(index == 0 ? address_ : group_.members[index].public_address,
+                           encode_with_mac(status_key_, query));
+  }
+}
+
 void PossibleOwner::send_lookup(EndpointContext& context, const SocketAddress& address) const {
   if (!has_group()) return;
   const GroupQueryPacket query{question_, QueryKind::kFence, {}, group_.version, /*member_index=*/UINT8_MAX};

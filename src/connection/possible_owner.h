@@ -50,6 +50,8 @@ class PossibleOwner {
   // Requires has_group(). Asks the first of rank_members().
   void query_best_member(EndpointContext& context, QueryKind kind, Duration failover_timeout) const;
   void send_fence(EndpointContext& context) const;
+  // Requires has_group(). Like send_fence(), and tells the members that the client has closed.
+  void send_close(EndpointContext& context, ReasonCode reason_code) const;
   // Sends the fence to a server that need not be a member, and that answers with the present group.
   void send_lookup(EndpointContext& context, const SocketAddress& address) const;
   // Requires has_group().

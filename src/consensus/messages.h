@@ -65,10 +65,11 @@ struct SuccessorQuery {
 
 struct SuccessorReply {
   static constexpr std::uint8_t kType = 5;
-  SuccessorQuery query;                // With the newest group that the sender knows.
-  std::optional<bool> is_replaceable;  // It was fenced before its activation. Empty while that is pending.
-  bool lacks_entries = false;          // For a SessionQuery: only a node with the log's chunks can tell.
-  HST_WIRE_FIELDS(query, is_replaceable, lacks_entries)
+  SuccessorQuery query;                  // With the newest group that the sender knows.
+  std::optional<bool> is_replaceable;    // It was fenced before its activation. Empty while that is pending.
+  bool lacks_entries = false;            // For a SessionQuery: only a node with the log's chunks can tell.
+  std::optional<ReasonCode> close_code;  // For a SessionQuery: the client has closed the successor.
+  HST_WIRE_FIELDS(query, is_replaceable, lacks_entries, close_code)
 };
 
 // A SuccessorQuery that leaves an activated successor running.

@@ -191,7 +191,7 @@ IngressQueue::Classification Dispatcher::classify_datagram(ByteView datagram) co
   }
   if (!datagram.empty() &&
       (datagram.front() == GroupQueryPacket::kType || datagram.front() == StatusQueryPacket::kType ||
-       datagram.front() == TakeoverQueryPacket::kType))
+       datagram.front() == TakeoverQueryPacket::kType || datagram.front() == CloseQueryPacket::kType))
     return {TrafficClass::kQuery};
   const auto destination = is_protected_packet(datagram) ? decode_destination(datagram) : std::nullopt;
   const Connection* connection = destination ? table_.find(destination->route) : nullptr;
@@ -251,6 +251,7 @@ void Dispatcher::handle_cleartext_datagram(const SocketAddress& source, ByteView
           [&](const BusyPacket& packet) { pass_to_handshake(packet); },
           [&](const StatusQueryPacket& packet) { answer_query(packet); },
           [&](const GroupQueryPacket& packet) { answer_query(packet, has_handshake_backlog()); },
+          [&](const CloseQueryPacket& packet) { answer_query(packet); },
           [&](const TakeoverQueryPacket& packet) { answer_query(packet); },
           [&](const TakeoverReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },
           [&](const GroupReplyPacket& packet) { pass_to_client(packet.question.client_route, packet); },

@@ -51,9 +51,12 @@ void StatusResponder::handle_query(const SocketAddress& source, const GroupQuery
     return context_.count_drop(DropReason::kUnknownRoute);
   if (query.kind == QueryKind::kFence)
     context_.use_replicated_store().locate_log(query.question.incarnation, query.group_version);
-  const std::optional<Secret> key = authenticate_query(query);
-  if (!key) return;
-  const PendingQuery pending{source, query, *key};
+  if (const std::optional<Secret> key = authenticate_query(query))
+    answer_query({source, query, *key}, has_handshake_backlog);
+}
+
+void StatusResponder::answer_query(const PendingQuery& pending, bool has_handshake_backlog) {
+  const GroupQueryPacket& query = pending.query;
   const DeliveryAnswer answer = find_answer(query.question, select_query_kind(query), query.failover_timeout);
   if (answer.state != DeliveryState::kPending || query.kind == QueryKind::kProbe)
     return send_reply(pending, answer, /*may_report_loss=*/!has_handshake_backlog);
@@ -76,6 +79,16 @@ void StatusResponder::handle_query(const SocketAddress& source, const TakeoverQu
   if (try_answer_takeover(pending)) return;
   expire_pending_queries();
   pending_takeovers_[get_ownership(query.question)] = pending;
+}
+
+void StatusResponder::handle_query(const SocketAddress& source, const CloseQueryPacket& query) {
+  if (context_.recorder.get_replicated_store() == nullptr)
+    return context_.count_drop(DropReason::kUnknownRoute);
+  const std::optional<Secret> key = authenticate_query(query);
+  if (!key) return;
+  context_.use_replicated_store().handle_fenced_close(get_ownership(query.question), query.reason_code);
+  answer_query(
+      {source, {query.question, QueryKind::kFence, {}, query.group_version, query.member_index}, *key});
 }
 
 bool StatusResponder::try_answer_takeover(const PendingTakeover& pending) {

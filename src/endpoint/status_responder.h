@@ -16,6 +16,7 @@ class StatusResponder {
   // longer.
   void handle_query(const SocketAddress& source, const GroupQueryPacket& query, bool has_handshake_backlog);
   void handle_query(const SocketAddress& source, const TakeoverQueryPacket& query);
+  void handle_query(const SocketAddress& source, const CloseQueryPacket& query);
   // Answers the pending query about `ownership`, so that its client need not wait for a repetition.
   void handle_decision(const OwnershipId& ownership);
 
@@ -31,6 +32,7 @@ class StatusResponder {
 
   // The status key, if `query` is authentic.
   std::optional<Secret> authenticate_query(const auto& query);
+  void answer_query(const PendingQuery& pending, bool has_handshake_backlog = false);
   QueryKind select_query_kind(const GroupQueryPacket& query) const;
   ServerConnection* find_owner(const StatusQuestion& question) const;
   DeliveryAnswer find_answer(const StatusQuestion& question, QueryKind kind, Duration failover_timeout = {});

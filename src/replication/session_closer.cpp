@@ -92,6 +92,15 @@ void SessionCloser::handle_record(const OwnershipRecord& record) {
                                    OwnershipKey{record.connection, record.epoch});
 }
 
+// The close of an ownership without a committed activation is the cause of its predecessor's end.
+void SessionCloser::remove_obsolete_closes() {
+  std::erase_if(client_closes_, [this](const auto& entry) {
+    const OwnershipRow* row = find_row(entry.first);
+    if (row && row->is_activated) return !row->has_open_session();
+    return context_.schedule.get_time() >= entry.second.time + context_.config.answer_retention;
+  });
+}
+
 // A fence that precedes such a record voids it.
 void SessionCloser::expire_resumes() {
   for (; !resume_deadlines_.empty() && resume_deadlines_.front().first <= context_.schedule.get_time();
@@ -109,7 +118,7 @@ void SessionCloser::run_update(bool is_tick) {
   const bool is_late = sweep_ && now >= sweep_->start_time + Schedule::kTickInterval;
   if (is_late) advance_sweep(SIZE_MAX);
   if (is_tick && !sweep_) {
-    std::erase_if(client_closes_, [this](const auto& entry) { return !find_open_row(entry.first); });
+    remove_obsolete_closes();
     std::erase_if(final_state_positions_,
                   [this](const auto& entry) { return entry.second <= owner_.get_committed_position(); });
     expire_resumes();
@@ -277,7 +286,7 @@ void SessionCloser::append_end(const OwnershipId& ownership, const OwnershipKey&
                     decode_reason_code(*row.session)};
   if (const auto close = client_closes_.find(ownership); close != client_closes_.end()) {
     end.cause = CloseCause::kClosedByPeer;
-    end.reason_code = close->second;
+    end.reason_code = close->second.reason_code;
   }
   owner_.append_own_record({key.connection, key.epoch, EndRecord{EndRecord::Retention::kEndOffset}}, 0);
   owner_.append_own_record({key.connection, key.epoch, end}, end.account.size());
@@ -339,6 +348,8 @@ SuccessorReply SessionCloser::make_reply(const SuccessorQuery& query) {
     if (state == DeliveryState::kUnknown) state = DeliveryState::kPending;
   }
   reply.is_replaceable = state == DeliveryState::kNothing;
+  if (const auto close = client_closes_.find(ownership); close != client_closes_.end())
+    reply.close_code = close->second.reason_code;
   if (state == DeliveryState::kPending) reply.is_replaceable.reset();
   return reply;
 }
@@ -355,6 +366,7 @@ void SessionCloser::handle_reply(const SuccessorReply& reply) {
   Task& task = entry->second;
   if (!task.successor || task.successor->epoch != query.successor.epoch) return;
   if (query.successor.group_version > task.successor->group_version) task.successor = query.successor;
+  if (reply.close_code) handle_client_close(entry->first, *reply.close_code);
   if (reply.lacks_entries)
     task.holder_search_time = std::min(task.holder_search_time, context_.schedule.get_time());
   if (!reply.is_replaceable || task.is_successor_void) return;

@@ -25,7 +25,7 @@ class SessionCloser {
   // For each record that the Endpoint appends to this node's log.
   void handle_record(const OwnershipRecord& record);
   void handle_client_close(const OwnershipId& ownership, ReasonCode reason_code) {
-    client_closes_[ownership] = reason_code;
+    client_closes_[ownership] = {reason_code, context_.schedule.get_time()};
   }
   // See ReplicatedLog::end_interrupted_sessions() and is_ending_sessions().
   std::size_t request_end(std::string_view account);
@@ -59,12 +59,18 @@ class SessionCloser {
     EndStatus end_status = EndStatus::kNew;  // Once the row has a pending end.
   };
 
+  struct ClientClose {
+    ReasonCode reason_code{};
+    TimePoint time;
+  };
+
   struct Sweep {
     TimePoint start_time;
     TimePoint step_time;
     std::optional<OwnershipId> next_ownership = OwnershipId{};  // Empty once only new tasks are left.
   };
 
+  void remove_obsolete_closes();
   void expire_resumes();
   void advance_sweep(std::size_t max_count);
   // Takes up to `max_count` sessions of each log, and returns whether none is left.
@@ -94,7 +100,7 @@ class SessionCloser {
   std::map<OwnershipId, Task> tasks_;
   std::optional<Sweep> sweep_;
   // The clients' closes whose ends are not committed. A fence voids such an end, but not its cause.
-  std::map<OwnershipId, ReasonCode> client_closes_;
+  std::map<OwnershipId, ClientClose> client_closes_;
   // Of this node's ownerships that have timed out after their session's end, in ascending order.
   std::deque<std::pair<TimePoint, OwnershipKey>> resume_deadlines_;
   std::vector<OwnershipKey> unsettled_rows_;  // Of this node's log, in this sweep.

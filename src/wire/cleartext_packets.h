@@ -146,9 +146,20 @@ struct TakeoverReplyPacket {
   HST_WIRE_FIELDS(question, kind, is_owner_active, epoch, log, first_position, masked_status_key, group, mac)
 };
 
+// A GroupQueryPacket for a fence, from a client that has closed the connection and will not resume it.
+struct CloseQueryPacket {
+  static constexpr std::uint8_t kType = 0x89;
+  StatusQuestion question;
+  ReasonCode reason_code{};
+  std::uint64_t group_version = 0;
+  std::uint8_t member_index = 0;
+  MacField mac{};
+  HST_WIRE_FIELDS(question, reason_code, group_version, member_index, mac)
+};
+
 using CleartextPacket =
     std::variant<HandshakePacket, RetryPacket, StatusQueryPacket, StatusReplyPacket, GroupQueryPacket,
-                 GroupReplyPacket, BusyPacket, TakeoverQueryPacket, TakeoverReplyPacket>;
+                 GroupReplyPacket, BusyPacket, TakeoverQueryPacket, TakeoverReplyPacket, CloseQueryPacket>;
 
 template <WireMessage PacketType>
 Bytes encode_cleartext_packet(const PacketType& packet) {

@@ -4,10 +4,10 @@ import signal
 
 from .cluster import Cluster
 from .process import require_value, wait_until
-from .registry import register_expected_failure
+from .registry import register_case
 
 
-@register_expected_failure
+@register_case
 def test_logoff_after_the_crash_of_its_gateway_keeps_its_cause(cluster: Cluster) -> None:
     cluster.start_cluster(gateway_count=2, application="counter")
     client = cluster.start_client("alice")

@@ -1,6 +1,4 @@
 // A session ends exactly once, however long its log group has to wait for the answer that decides it.
-#include <gtest/gtest-spi.h>
-
 #include <map>
 
 #include "connection/ownership_recorder.h"
@@ -166,12 +164,16 @@ TEST(SessionReasonTest, EndKeepsTheCodeOfAClientThatFencedItsPausedOwnerAfterIts
   EXPECT_EQ(group.list_session_ends(), std::vector{ReasonCode::kShuttingDown});
 }
 
-TEST(ExpectedFailureTest, EndKeepsTheCodeOfAClientThatFencedItsTargetBeforeTheActivation) {
+TEST(ClientCloseTest, EndKeepsTheCodeOfAClientThatFencedItsTargetBeforeTheActivation) {
   HandoffFixture group;
   group.end_source(CloseCause::kHandedOffUnconfirmed);
   const OwnershipId ownership{kSessionConnection, kTargetEpoch,
                               group.cluster.get_process(group.target).incarnation};
-  group.cluster.get_log(group.target).answer_query(ownership, {}, QueryKind::kFence, {});
+  // As for the client's CLOSE_QUERY.
+  for (const std::size_t index : group.target_members) {
+    group.cluster.get_log(index).handle_fenced_close(ownership, ReasonCode::kShuttingDown);
+    group.cluster.get_log(index).answer_query(ownership, {}, QueryKind::kFence, {});
+  }
   group.cluster.run_for(100ms);
   group.record_at_target(ActivationRecord{});
   group.record_at_target(SessionRecord{
@@ -179,7 +181,7 @@ TEST(ExpectedFailureTest, EndKeepsTheCodeOfAClientThatFencedItsTargetBeforeTheAc
   group.cluster.run_for(5s);
   const std::vector<ReasonCode> codes = group.list_session_ends();
   ASSERT_EQ(codes.size(), 1U);
-  EXPECT_NONFATAL_FAILURE(EXPECT_EQ(codes.front(), ReasonCode::kShuttingDown), "kShuttingDown");
+  EXPECT_EQ(codes.front(), ReasonCode::kShuttingDown);
 }
 
 TEST(OverdueSessionTest, SealedLogWithoutAQuorumIsListedUntilAForcedRecoveryEndsTheSession) {

@@ -37,5 +37,20 @@ TEST_F(LogoffTest, CloseThatArrivesAfterItsFenceEndsTheSession) {
   EXPECT_EQ(std::get<Disconnected>(reply).connection_count, 0);
 }
 
+TEST_F(LogoffTest, CloseAfterTheCrashOfItsGatewayKeepsItsCause) {
+  for (const ConnectOptions& options : {ConnectOptions{connect_options_}, ConnectOptions{}}) {
+    connect_options_ = options;
+    account_ = choose_account(0);
+    TestTerminal& terminal = log_on(account_);
+    place_order(terminal, 1);
+    stop_node(get_gateway(0));
+    terminal.endpoint->abort(terminal.handle, {ReasonCode::kShuttingDown, "logoff"});
+    run_for(35s);
+    EXPECT_THAT(get_credit_account().end_causes, ElementsAre(CloseCause::kClosedByPeer));
+    start_node(get_gateway(0));
+    run_for(10s);
+  }
+}
+
 }  // namespace
 }  // namespace hst::server
