@@ -130,6 +130,9 @@ TEST_F(AccountTest, SessionWithAVoidTurnDoesNotGetItsAccountBack) {
 
   owner.only_reachable_address.reset();
   resume_terminal(waiting);
+  // The owner selects its members again, so the first choice may have left the group.
+  run_until([&] { return !waiting.output.empty() || waiting.closed; });
+  if (waiting.closed && waiting.closed->reason_code == ReasonCode::kWrongRole) resume_terminal(waiting);
   expect_output(waiting, "3\n");
 }
 
