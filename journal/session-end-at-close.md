@@ -29,7 +29,7 @@ No Spin model changed: the end is appended by the running owner and voided by a 
 
 ## Toward one committed record
 
-The end of a session is now separate from the end of its connection. The remaining steps:
+The end of a session is now separate from the end of its connection. [session-end-record.md](session-end-record.md) took the first of these remaining steps:
 
 - `handle_deactivation()` still runs at the connection's end, up to 90 s later with a dead terminal, and with the connection's cause. The account's owner should apply the end record instead, which removes `EndedSessions`.
 - `SessionCloser::expire_resumes()` exists only so that `EndedSessions` learns that such a connection can no longer resume. It can go with it.
