@@ -95,6 +95,10 @@ struct SocketConfig {
   // Peer links get their own socket on `bind_address`. While the next commit is not due, only they wake the
   // loop, and the datagrams of clients wait.
   bool has_link_socket = false;
+  // A second thread sends the datagrams of an iteration that serves many clients, which is up to 40% of a
+  // busy loop's work. It is off because only a server with a spare core gains
+  // (journal/order-path-profile.md).
+  bool has_send_thread = false;
 };
 
 // Connects an Endpoint to a UDP socket. Any callback of the loop may call the Endpoint or destroy the driver.

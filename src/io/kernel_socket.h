@@ -2,6 +2,7 @@
 
 #include "hst/event_loop.h"
 #include "io/datagram_sender.h"
+#include "io/send_thread.h"
 #include "io/udp_socket.h"
 
 namespace hst::io {
@@ -38,12 +39,16 @@ class KernelSocket final : public DatagramSocket {
  private:
   ReceiveResult receive_from(const UdpSocket& socket, std::uint32_t& seen_drop_count);
   std::uint64_t read_drop_count() const;
+  bool select_send_thread(DatagramSequence datagrams);
+  void send_through_thread(DatagramSequence datagrams);
 
   ReceiveBatch& receive_batch_;
   Role role_;
   UdpSocket socket_;
   std::optional<UdpSocket> link_socket_;
   DatagramSender sender_;
+  std::unique_ptr<SendThread> send_thread_;  // It uses the descriptors, so it ends before the sockets.
+  std::uint64_t seen_thread_error_count_ = 0;
   TimePoint block_time_;  // Since when the backlog has waited for the current send buffer.
   std::uint32_t seen_drop_count_ = 0;
   std::uint32_t seen_link_drop_count_ = 0;

@@ -12,6 +12,7 @@
 #include "runtime/debug_files.h"
 #include "runtime/heap_trimmer.h"
 #include "runtime/prometheus_writer.h"
+#include "support/cpu_affinity.h"
 #include "support/errors.h"
 #include "support/logging.h"
 #include "support/units.h"
@@ -203,7 +204,8 @@ void NodeProcess::bind_sockets() {
       .buffer_size = cluster_.settings.socket_buffer_size,
       .warning_callback = [](std::string_view warning) { log_warning("socket", {{"detail", warning}}); },
       .alternate_bind_address = self_.find_alternate_address(AddressKind::kListen),
-      .has_link_socket = log_.has_value()};
+      .has_link_socket = log_.has_value(),
+      .has_send_thread = list_allowed_cores().size() > 1};
   loop_.set_busy_poll_duration(cluster_.settings.busy_poll_duration);
   driver_.emplace(loop_, server_->get_endpoint(), config,
                   [this](Event& event) { server_->handle_event(event); });

@@ -1,10 +1,9 @@
 #include "storage/thread_worker.h"
 
-#include <absl/cleanup/cleanup.h>
 #include <pthread.h>
 #include <unistd.h>
 
-#include <csignal>
+#include "base/thread.h"
 
 namespace hst::storage {
 namespace {
@@ -43,14 +42,8 @@ void ThreadWorker::stop_steps() {
   if (thread_.joinable()) thread_.join();
 }
 
-// The thread inherits a full signal mask, so that it never takes a signal meant for the application.
 void ThreadWorker::start_thread() {
-  sigset_t all_signals;
-  sigset_t previous_mask;
-  ::sigfillset(&all_signals);
-  ::pthread_sigmask(SIG_SETMASK, &all_signals, &previous_mask);
-  const absl::Cleanup restore_mask = [&] { ::pthread_sigmask(SIG_SETMASK, &previous_mask, nullptr); };
-  thread_ = std::thread([this] { run_steps(); });
+  thread_ = start_library_thread([this] { run_steps(); });
 }
 
 void ThreadWorker::run_steps() {
