@@ -2,6 +2,8 @@
 
 #include <algorithm>
 
+#include "base/prefetch.h"
+
 namespace hst::replication {
 
 OwnershipRow& RowMap::get_or_add_row(const OwnershipKey& key) {
@@ -31,9 +33,24 @@ std::shared_ptr<RowMap::Scan> RowMap::begin_scan() {
   return scan;
 }
 
+// A row is three dependent cache misses deep, so each level is loaded some rows before the next.
+void RowMap::prefetch_rows_below(std::size_t index) const {
+  constexpr std::size_t kDistance = 4;
+  if (index < 3 * kDistance) return;
+  core::prefetch_memory(nodes_[index - 3 * kDistance].get(), sizeof(Node));
+  const Node& node = *nodes_[index - 2 * kDistance];
+  prefetch_key(node.key);
+  core::prefetch_memory(node.row.state.get(), sizeof(ResumableState));
+  core::prefetch_memory(node.row.session.get(), sizeof(SessionRow));
+  if (const auto& state = nodes_[index - kDistance]->row.state) state->prefetch_buffers();
+}
+
 // The erased keys come last, because no further ones can be added then.
 std::optional<OwnershipKey> RowMap::advance_scan(Scan& scan) const {
-  if (scan.remaining_count > 0) return nodes_[--scan.remaining_count]->key;
+  if (scan.remaining_count > 0) {
+    prefetch_rows_below(--scan.remaining_count);
+    return nodes_[scan.remaining_count]->key;
+  }
   if (scan.erased_keys.empty()) return std::nullopt;
   const OwnershipKey key = scan.erased_keys.front();
   scan.erased_keys.pop_front();

@@ -46,6 +46,8 @@ class RowMap {
     std::size_t index = 0;  // In `nodes_`.
   };
 
+  void prefetch_rows_below(std::size_t index) const;
+
   absl::flat_hash_map<OwnershipKey, Node*> index_;
   std::vector<std::unique_ptr<Node>> nodes_;
   std::vector<std::weak_ptr<Scan>> scans_;
