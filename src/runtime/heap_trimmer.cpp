@@ -5,7 +5,7 @@
 #include <algorithm>
 #include <utility>
 
-#include "hst/endpoint_config.h"
+#include "support/units.h"
 
 namespace hst::runtime {
 namespace {
@@ -17,15 +17,22 @@ constexpr Duration kMaxTrimInterval = std::chrono::minutes{1};
 // A loop is busy if it uses more than a core divided by this. A trim would stall its orders for up to 30 ms,
 // and release pages that it is about to use again.
 constexpr int kBusyCpuDivisor = 10;
+// It must also send this many stream bytes per second, or the keepalives of idle connections would count.
+constexpr double kMinBusySendRate = 4096;
 constexpr Duration kBusyRetryDelay = std::chrono::milliseconds{500};
 
 }  // namespace
 
-HeapTrimmer::HeapTrimmer(EventLoop& loop) : loop_(loop) { schedule_trim(kMinTrimInterval); }
+HeapTrimmer::HeapTrimmer(EventLoop& loop, const Endpoint& endpoint) : loop_(loop), endpoint_(endpoint) {
+  schedule_trim(kMinTrimInterval);
+}
 
 void HeapTrimmer::schedule_trim(Duration delay) {
-  const auto callback = [this, delay, start_cpu_time = read_thread_cpu_time()] {
-    const bool is_busy = read_thread_cpu_time() - start_cpu_time > delay / kBusyCpuDivisor;
+  const auto callback = [this, delay, start_cpu_time = read_thread_cpu_time(),
+                         start_size = endpoint_.get_statistics().stream_bytes_sent] {
+    const auto sent_size = static_cast<double>(endpoint_.get_statistics().stream_bytes_sent - start_size);
+    const bool is_busy = read_thread_cpu_time() - start_cpu_time > delay / kBusyCpuDivisor &&
+                         sent_size > kMinBusySendRate * to_seconds(delay);
     is_busy ? schedule_trim(kBusyRetryDelay) : trim_heap();
   };
   timer_ = loop_.add_timer(read_clock() + delay, callback, "trim_heap");

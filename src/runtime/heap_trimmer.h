@@ -1,14 +1,15 @@
 #pragma once
 
+#include "hst/endpoint.h"
 #include "hst/event_loop.h"
 
 namespace hst::runtime {
 
-// Returns free memory to the kernel while the loop is nearly idle. free() returns only the top of the heap,
+// Returns free memory to the kernel while the loop is not busy. free() returns only the top of the heap,
 // so a node would otherwise keep its peak memory.
 class HeapTrimmer {
  public:
-  explicit HeapTrimmer(EventLoop& loop);
+  HeapTrimmer(EventLoop& loop, const Endpoint& endpoint);
   ~HeapTrimmer() { loop_.cancel_timer(timer_); }
   HeapTrimmer(const HeapTrimmer&) = delete;
   HeapTrimmer& operator=(const HeapTrimmer&) = delete;
@@ -18,6 +19,7 @@ class HeapTrimmer {
   void trim_heap();
 
   EventLoop& loop_;
+  const Endpoint& endpoint_;
   TimerId timer_;
   Duration last_trim_cpu_time_{};
 };

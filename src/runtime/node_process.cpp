@@ -126,7 +126,7 @@ bool NodeProcess::start_server(const ApplicationFactory& factory,
 }
 
 bool NodeProcess::run_until_stopped() try {
-  HeapTrimmer heap_trimmer(loop_);
+  HeapTrimmer heap_trimmer(loop_, server_->get_endpoint());
   check_certificate();
   if (log_) check_disk_space();
   while (!server_->get_shutdown_result()) loop_.run_once(server_->get_next_deadline());
