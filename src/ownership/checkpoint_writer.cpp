@@ -7,6 +7,10 @@ namespace {
 constexpr std::uint64_t kEntryToImageRatio = 16;
 // A restart reads the entries since the last pass, so the ratio falls for a table of more than 16 MiB.
 constexpr std::uint64_t kMaxIntervalExcess = std::uint64_t{240} << 20;
+// Encoding a row takes about 0.6 us, so a pass of small rows leaves nine tenths of the loop to the orders.
+constexpr Duration kIntervalPerRow = std::chrono::microseconds{8};
+// A part grows with the entries of its interval, which would lengthen the next interval without a limit.
+constexpr Duration kMaxPartInterval = std::chrono::milliseconds{4};
 
 }  // namespace
 
@@ -46,11 +50,14 @@ void CheckpointWriter::run_update(OwnershipTable& table, Replica& replica, Repli
   } else if (!queue_.is_durable(part_submission_) || !schedule_.poll_deadline(next_part_time_)) {
     return;
   }
+  const std::int64_t earlier_row_count = pass_->get_row_count();
   // A member that waits for its pass acknowledges nothing, so no commit of this log is delayed by the size.
   const ByteView part = pass_->take_part(get_part_size(cache_size_) * (writer.needs_pass() ? 4 : 1));
   storage_.append_pass_part(log, part);
   part_submission_ = queue_.add_change(part.size());
-  next_part_time_ = schedule_.get_time() + kPartInterval;
+  const std::int64_t row_count = writer.needs_pass() ? 0 : pass_->get_row_count() - earlier_row_count;
+  next_part_time_ =
+      schedule_.get_time() + std::clamp(row_count * kIntervalPerRow, kPartInterval, kMaxPartInterval);
   if (!pass_->is_finished()) return;
 
   storage_.end_pass(log);

@@ -98,6 +98,7 @@ bool TablePass::append_next_item() {
     const OwnershipRow* row = table_.find_row(*key);
     image_size_ += append_item(buffer_, make_pass_row(*key, row));
     if (row && row->pending_end) image_size_ += append_item(buffer_, PassPendingEnd{*key, *row->pending_end});
+    ++row_count_;
     extended_key_ = *key;
     if (row && row->state) std::ranges::move(row->state->list_extensions(), std::back_inserter(extensions_));
   } else {

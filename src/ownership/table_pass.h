@@ -29,6 +29,8 @@ class TablePass {
   ByteView take_part(std::size_t base_size);
   // Set by the take_part() that returns the last byte. The pass then yields the table as it is now.
   bool is_finished() const { return is_finished_; }
+  // The number of images that have been encoded.
+  std::int64_t get_row_count() const { return row_count_; }
   std::uint64_t get_image_size() const { return image_size_; }
 
  private:
@@ -46,6 +48,7 @@ class TablePass {
   std::deque<Bytes> waiting_entries_;
   std::size_t new_entry_size_ = 0;
   std::uint64_t image_size_ = 0;
+  std::int64_t row_count_ = 0;
   bool is_finished_ = false;
 };
 
