@@ -8,8 +8,9 @@ namespace {
 // A link of 1 Gbit/s empties Debian's largest send buffer in this time. One that stays full for longer holds
 // datagrams that wait for ARP, and the kernel keeps those for seconds.
 constexpr Duration kMaxBlockedTime = std::chrono::milliseconds{4};
-// Sending to this many connections takes ten times as long as waking the send thread.
-constexpr std::size_t kMinThreadFlowCount = 16;
+// A loop that keeps up has smaller batches. On a contended machine, their wait for the thread's core would
+// exceed what the thread saves.
+constexpr std::size_t kMinThreadFlowCount = 48;
 
 std::size_t count_flow_changes(std::span<const Transmit> transmits) {
   std::size_t count = 0;

@@ -13,6 +13,7 @@ namespace {
 
 class SendThreadTest : public testing::Test {
  protected:
+  static constexpr std::size_t kLargeBatchSize = 48;
   static constexpr core::Route kLinkRoute = core::kLinkRouteStride - 1;
 
   // Distinct routes of clients, which no earlier call has returned.
@@ -62,7 +63,7 @@ class SendThreadTest : public testing::Test {
 
 TEST_F(SendThreadTest, SmallBatchLeavesFromTheLoop) {
   const SendFaults faults([&](const msghdr&) { return is_loop_thread() ? 0 : EPERM; });
-  const std::vector<core::Route> expected = make_client_routes(15);
+  const std::vector<core::Route> expected = make_client_routes(kLargeBatchSize - 1);
   send_packets(expected);
   EXPECT_EQ(receive_routes(expected.size()), expected);
 }
@@ -74,7 +75,7 @@ TEST_F(SendThreadTest, OnlyLinksOvertakeTheThreadsBacklog) {
     if (!is_loop_thread()) is_released.wait_for(kTestTimeout);
     return 0;
   });
-  std::vector<core::Route> expected = make_client_routes(16);
+  std::vector<core::Route> expected = make_client_routes(kLargeBatchSize);
   send_packets(expected);
   send_packets({expected.front(), kLinkRoute});
   expected.push_back(expected.front());
@@ -86,8 +87,8 @@ TEST_F(SendThreadTest, OnlyLinksOvertakeTheThreadsBacklog) {
 
 TEST_F(SendThreadTest, MoreBatchesThanTheQueueHoldsArriveInOrderBeforeTheSocketCloses) {
   std::vector<core::Route> expected;
-  for (int index = 0; index < 8; ++index) {
-    const std::vector<core::Route> routes = make_client_routes(16);
+  for (int index = 0; index < 5; ++index) {
+    const std::vector<core::Route> routes = make_client_routes(kLargeBatchSize);
     send_packets(routes);
     expected.insert(expected.end(), routes.begin(), routes.end());
   }
@@ -97,11 +98,12 @@ TEST_F(SendThreadTest, MoreBatchesThanTheQueueHoldsArriveInOrderBeforeTheSocketC
 
 TEST_F(SendThreadTest, ErrorOfTheThreadIsCountedAndTheLoopReportsItsRepetition) {
   const SendFaults faults([](const msghdr&) { return EPERM; });
-  send_packets(make_client_routes(16));
+  send_packets(make_client_routes(kLargeBatchSize));
   const TimePoint deadline = read_clock() + kTestTimeout;
-  while (socket->get_statistics().send_errors < 16 && read_clock() < deadline) std::this_thread::yield();
-  send_packets(make_client_routes(16));
-  EXPECT_EQ(socket->get_statistics().send_errors, 32);
+  while (socket->get_statistics().send_errors < kLargeBatchSize && read_clock() < deadline)
+    std::this_thread::yield();
+  send_packets(make_client_routes(kLargeBatchSize));
+  EXPECT_EQ(socket->get_statistics().send_errors, 2 * kLargeBatchSize);
   EXPECT_THAT(warnings, testing::ElementsAre(testing::HasSubstr("cannot send a datagram")));
   socket.reset();
 }
