@@ -314,7 +314,9 @@ NodeStatus ControlService::get_status(const StatusRequest& request) const {
   };
   NodeStatus status{.pid = config_.process_id,
                     .state = get_node_state(),
-                    .connection_count = context_.sessions.select_hosts(is_counted).size(),
+                    .connection_count = request.account_prefix.empty()
+                                            ? context_.sessions.get_owned_count()
+                                            : context_.sessions.select_hosts(is_counted).size(),
                     .order_rate = context_.metrics.order_rate.get_rate(now),
                     .order_delay = context_.metrics.order_latency.get_recent_delay(now),
                     .busiest_accounts = find_busiest_accounts(context_.sessions, now, request.account_limit),

@@ -235,9 +235,7 @@ NodeState Server::get_state() const { return implementation_->control.get_node_s
 
 bool Server::can_commit() const { return implementation_->context.can_commit(); }
 
-std::size_t Server::get_connection_count() const {
-  return implementation_->sessions.select_hosts(&SessionHost::is_owned).size();
-}
+std::size_t Server::get_connection_count() const { return implementation_->sessions.get_owned_count(); }
 
 TimePoint Server::get_time() const { return implementation_->timers.get_time(); }
 

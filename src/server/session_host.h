@@ -30,6 +30,31 @@ enum class SessionPhase : std::uint8_t {
   kClosing,
 };
 
+// A SessionPhase whose assignments maintain a count of the owned connections. A scan for that count would
+// stall a large gateway at each status request.
+class CountedPhase {
+ public:
+  operator SessionPhase() const { return phase_; }
+  CountedPhase& operator=(SessionPhase phase) {
+    update_state(phase, owned_count_);
+    return *this;
+  }
+  // `owned_count` may be null.
+  void set_counter(std::size_t* owned_count) { update_state(phase_, owned_count); }
+  bool is_owned() const { return phase_ == SessionPhase::kActive || phase_ == SessionPhase::kFrozen; }
+
+ private:
+  void update_state(SessionPhase phase, std::size_t* owned_count) {
+    if (owned_count_ != nullptr && is_owned()) --*owned_count_;
+    phase_ = phase;
+    owned_count_ = owned_count;
+    if (owned_count_ != nullptr && is_owned()) ++*owned_count_;
+  }
+
+  std::size_t* owned_count_ = nullptr;
+  SessionPhase phase_ = SessionPhase::kClosing;
+};
+
 // Whether the connection failed, as opposed to an end that its client or server chose.
 inline bool is_failure(CloseCause cause) {
   return cause == CloseCause::kTimedOut || cause == CloseCause::kFenced ||
@@ -53,7 +78,7 @@ class SessionHost {
     bool is_deactivated = false;  // No further handler runs, although the connection may still send.
   };
 
-  bool is_owned() const { return phase == SessionPhase::kActive || phase == SessionPhase::kFrozen; }
+  bool is_owned() const { return phase.is_owned(); }
   // From Session::handle_activation() to Session::handle_deactivation().
   bool is_activated() const { return runner != nullptr; }
   bool has_live_session() const { return session && !flags.is_deactivated; }
@@ -72,7 +97,7 @@ class SessionHost {
   ConnectionHandle handle;
   ConnectionId connection_id;
   Epoch epoch;
-  SessionPhase phase = SessionPhase::kClosing;
+  CountedPhase phase;
   ActivationCause activation_cause = ActivationCause::kLogon;
   TurnFlags flags;
   // The size of `state.output` at the freeze, or when the last handler of this turn returned. The later bytes

@@ -20,8 +20,11 @@ class SessionTable {
   SessionHost& add_host(ConnectionHandle handle, const ConnectionInfo& info, SessionPhase phase) {
     if (get_index(handle) >= slots_.size()) slots_.resize(get_index(handle) + 1);
     ++host_count_;
-    return *(slots_[get_index(handle)] =
-                 std::make_unique<SessionHost>(SessionHost{handle, info.id, info.epoch, phase}));
+    SessionHost& host = *(slots_[get_index(handle)] =
+                              std::make_unique<SessionHost>(SessionHost{handle, info.id, info.epoch}));
+    host.phase = phase;
+    host.phase.set_counter(&owned_count_);
+    return host;
   }
   // The account of `host` must not change afterwards.
   void index_account(SessionHost& host) {
@@ -32,6 +35,7 @@ class SessionTable {
   void remove_host(const SessionHost& host) {
     accounts_.erase({hash_name(host.state.account), host.handle});
     --host_count_;
+    slots_[get_index(host.handle)]->phase.set_counter(nullptr);
     slots_[get_index(host.handle)].reset();
   }
 
@@ -87,6 +91,7 @@ class SessionTable {
   std::size_t get_count() const { return host_count_; }
   // Each host keeps its slot. The others are null.
   std::span<const std::unique_ptr<SessionHost>> get_slots() const { return slots_; }
+  std::size_t get_owned_count() const { return owned_count_; }
   auto get_hosts() const {
     return slots_ | std::views::filter([](const auto& slot) { return slot != nullptr; }) |
            std::views::transform([](const auto& slot) -> SessionHost& { return *slot; });
@@ -113,6 +118,7 @@ class SessionTable {
   // By the hash of the name, because each comparison of names would miss the cache in another host.
   absl::btree_set<std::pair<std::size_t, ConnectionHandle>> accounts_;
   std::size_t host_count_ = 0;
+  std::size_t owned_count_ = 0;
   std::size_t prefetched_event_count_ = 0;
 };
 
