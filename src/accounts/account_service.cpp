@@ -42,6 +42,15 @@ void AccountService::request_release(const std::string& account, const std::stri
   context_.send_message(owner, ReleaseRequest{account});
 }
 
+// Commits would wait behind the states of many sessions with unsent output. The Server repeats the message.
+void AccountService::send_session_end_message(const std::string& account, const SessionEndMessage& message) {
+  constexpr std::size_t kMinLargeMessageSize = 4096;
+  if (message.data.size() >= kMinLargeMessageSize && message.node_name != context_.get_node_name() &&
+      context_.peers.has_large_backlog(context_.peers.get_peer(message.node_name)))
+    return;
+  context_.send_message(message.node_name, SessionEndFrame{account, message.data});
+}
+
 void AccountService::offer_account(const std::string& account, const std::string& target) {
   if (const AccountOwner::Ownership* ownership = owner_.find_ownership(account))
     context_.send_message(target, ClaimInvitation{account, ownership->epoch});

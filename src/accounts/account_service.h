@@ -30,9 +30,7 @@ class AccountService final : public AccountStore {
   }
   void cancel_claim(const std::string& account) override { claimant_.stop_search(account); }
   void request_release(const std::string& account, const std::string& owner) override;
-  void send_session_end_message(const std::string& account, const SessionEndMessage& message) override {
-    context_.send_message(message.node_name, SessionEndFrame{account, message.data});
-  }
+  void send_session_end_message(const std::string& account, const SessionEndMessage& message) override;
   std::optional<std::uint64_t> find_end_position(Epoch account_epoch) const override {
     return owner_.find_end_position(account_epoch);
   }

@@ -138,6 +138,24 @@ TEST_F(EndedSessionTest, CrashOfTheGatewayAndItsTerminalsEndsEachSessionOnce) {
   expect_next_total(1003);
 }
 
+TEST_F(EndedSessionTest, SessionsWithLargeStatesEndAfterTheCrashOfTheirGateway) {
+  constexpr std::size_t kSessionCount = 8;
+  server_endpoint_config_.send_buffer_size = 4096;
+  start_node(get_gateway(0));
+  run_for(5s);
+  charge_ends(CloseCause::kOwnerLost);
+  for (std::size_t index = 0; index < kSessionCount; ++index) log_on(account_).is_cut_off = true;
+  for (Session* session : get_gateway(0).server->find_sessions(account_))
+    session->write(
+        std::string(server_endpoint_config_.send_buffer_size + settings_.max_queued_output_size / 2, 'x'));
+  run_for(2s);
+  terminals_.clear();
+  start_node(get_gateway(0));
+  run_for(75s);
+  EXPECT_EQ(get_credit_account().end_causes, std::vector(kSessionCount, CloseCause::kOwnerLost));
+  EXPECT_EQ(get_credit_account().spent, 1000 * kSessionCount);
+}
+
 TEST_F(EndedSessionTest, ExceptionOfTheAccountDiscardsOnlyItsOwnChanges) {
   charge_ends(CloseCause::kClosedByPeer);
   TestTerminal& terminal = log_on(account_);
