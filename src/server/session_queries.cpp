@@ -9,8 +9,8 @@
 namespace hst::server {
 namespace {
 
-// These keep a page, with its encoding, below 1 ms.
-constexpr std::size_t kMaxPageSessionCount = 100;
+// A page of 100 sessions took 1 to 2 ms with its encoding.
+constexpr std::size_t kMaxPageSessionCount = 50;
 constexpr std::size_t kMaxPageSlotCount = 2000;
 
 LocatedConnection to_located_connection(const ConnectionInfo& info) {

@@ -13,11 +13,11 @@ class SessionListTest : public ServerFixture {
 TEST_F(SessionListTest, PagesAreBoundedAndHaveEachRemainingSessionOnce) {
   start_cluster(1);
   std::vector<std::string> expected_accounts;
-  for (int index = 0; index < 120; ++index)
+  for (int index = 0; index < 60; ++index)
     log_on(expected_accounts.emplace_back("Jos\xe9-" + std::to_string(index)));
 
   const SessionPage first_page = read_page({});
-  ASSERT_EQ(first_page.sessions.size(), 100);
+  ASSERT_EQ(first_page.sessions.size(), 50);
   send_request(get_gateway(0), DisconnectRequest{first_page.sessions.front().account});
   run_for(1s);
   const SessionPage last_page = read_page({.first_index = first_page.next_index});
@@ -27,7 +27,7 @@ TEST_F(SessionListTest, PagesAreBoundedAndHaveEachRemainingSessionOnce) {
     for (const ListedSession& session : page->sessions) accounts.push_back(session.account);
   }
   EXPECT_THAT(accounts, testing::UnorderedElementsAreArray(expected_accounts));
-  EXPECT_EQ(read_page({.account_prefix = "Jos\xe9-11"}).sessions.size(), 11);
+  EXPECT_EQ(read_page({.account_prefix = "Jos\xe9-1"}).sessions.size(), 11);
   EXPECT_THAT(read_page({.first_index = UINT64_MAX}), testing::FieldsAre(testing::IsEmpty(), 0));
 }
 
