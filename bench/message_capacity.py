@@ -39,6 +39,7 @@ def run_cluster(arguments: argparse.Namespace, directory: pathlib.Path) -> None:
     hst = str(arguments.build_directory / "hst")
     node_program = str(arguments.build_directory.resolve() / "hst_message_node")
     options = ["--gateways", str(arguments.books + arguments.gateways), "--edges", "0"]
+    options += ["--replica-count", str(arguments.replica_count)]
     command = [hst, "init", "--directory", str(directory), "--program", node_program, *options]
     subprocess.run(command, check=True, stdout=subprocess.DEVNULL)
     start_time_ns = time.monotonic_ns() + arguments.start_delay * 10**9
@@ -101,6 +102,7 @@ def main() -> None:
     parser.add_argument("--data-directory", help="for the logs; by default the temporary directory")
     parser.add_argument("--books", type=int, default=16)
     parser.add_argument("--gateways", type=int, default=8, help="those with traders")
+    parser.add_argument("--replica-count", type=int, default=3)
     parser.add_argument("--traders", type=int, default=20000)
     parser.add_argument("--rate", type=int, default=100000, help="orders per second")
     parser.add_argument("--start-delay", type=int, default=10, help="seconds in which to create the accounts")

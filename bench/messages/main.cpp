@@ -109,14 +109,11 @@ class MessageLoad final : public Application {
     decode_state(saved.state, trader->open_order_count);
     return trader;
   }
-  std::vector<std::string> list_permanent_accounts() const override {
-    std::vector<std::string> names = books_;
-    names.insert(names.end(), traders_.begin(), traders_.end());
-    return names;
-  }
+  std::vector<std::string> list_permanent_accounts() const override { return books_; }
 
   void handle_start() override {
     EventLoop& loop = runtime_.get_loop();
+    create_traders();
     if (order_rate_ > 0) loop.add_timer(due_time_, [this] { send_due_orders(); });
     loop.add_timer(results_.begin_time, [this] { first_usage_ = measure_usage(); });
     loop.add_timer(results_.end_time, [this] { last_usage_ = measure_usage(); });
@@ -144,6 +141,19 @@ class MessageLoad final : public Application {
             {"datagrams_sent", statistics.datagrams_sent}};
   }
 
+  // Only one is created until the registry exists, and then at most kWindowSize at a time.
+  void create_traders() {
+    constexpr std::size_t kWindowSize = 64;
+    while (created_count_ < requested_count_ && get_server().find_account(traders_[created_count_]))
+      ++created_count_;
+    const std::size_t end_index = created_count_ + std::min(created_count_ + 1, kWindowSize);
+    for (; requested_count_ < std::min(end_index, traders_.size()); ++requested_count_)
+      get_server().create_account(traders_[requested_count_]);
+    if (created_count_ < traders_.size())
+      runtime_.get_loop().add_timer(read_clock() + (created_count_ == 0 ? 200ms : 10ms),
+                                    [this] { create_traders(); });
+  }
+
   // A Poisson process. A late order's latency counts from its due time. Low indexes are the busier traders.
   void send_due_orders() {
     for (const TimePoint now = std::min(read_clock(), results_.end_time); due_time_ < now;) {
@@ -167,6 +177,8 @@ class MessageLoad final : public Application {
   Runtime& runtime_;
   std::vector<std::string> books_;
   std::vector<std::string> traders_;  // Those of this node.
+  std::size_t requested_count_ = 0;
+  std::size_t created_count_ = 0;
   double order_rate_ = 0;
   TimePoint due_time_;
   std::mt19937_64 random_{std::random_device{}()};

@@ -9,6 +9,10 @@ constexpr Duration kInquiryLifetime = 2 * core::kMaxRepeatInterval;
 constexpr Duration kMinClaimInterval = 20ms;
 // A claim for a row with a successor can repeat the grant, so it waits until an ordinary move has ended.
 constexpr Duration kSuccessorTimeout = 500ms;
+// Each search repeats its queries, so many of them can overload the nodes whose answers would end them. The
+// others wait, and replace those that have had their time slice.
+constexpr std::size_t kMaxRunningSearchCount = 256;
+constexpr Duration kSearchSlice = 2s;
 
 }  // namespace
 
@@ -26,21 +30,44 @@ void AccountLocator::send_frame(const std::string& node_name, ByteView frame) {
 // --- This node's searches ---
 
 void AccountLocator::locate_account(const std::string& account, AccountClaim options, bool creates_account) {
-  cancel_location(account);
-  const LocationQuery query{account, ++last_query_id_, options.failover_timeout, creates_account};
-  start_round(searches_.try_emplace(account, claimant_.get_scope(), query, std::move(options)).first->second);
+  const auto [entry, is_new] = searches_.try_emplace(account);
+  Search& search = entry->second;
+  // A repeated call keeps the search's position in the queue, and its progress.
+  if (is_new) queue_search(search);
+  if (search.deadline != kNever) deadlines_.erase({search.deadline, search.query.id});
+  search.query = {account, ++last_query_id_, options.failover_timeout, creates_account};
+  search.options = std::move(options);
+  if (search.deadline != kNever) start_round(search);
+  start_waiting_searches();
 }
 
 void AccountLocator::cancel_location(const std::string& account) {
   const auto entry = searches_.find(account);
   if (entry == searches_.end()) return;
+  if (entry->second.deadline == kNever) waiting_searches_.erase(entry->second.queue_position);
   deadlines_.erase({entry->second.deadline, entry->second.query.id});
   searches_.erase(entry);
+  if (!waiting_searches_.empty()) context_.schedule.request_update();
+}
+
+void AccountLocator::queue_search(Search& search) {
+  deadlines_.erase({std::exchange(search.deadline, kNever), search.query.id});
+  search.queue_position = waiting_searches_.insert(waiting_searches_.end(), &search);
+}
+
+void AccountLocator::start_waiting_searches() {
+  for (; !waiting_searches_.empty() && deadlines_.size() < kMaxRunningSearchCount;
+       waiting_searches_.pop_front()) {
+    Search& search = *waiting_searches_.front();
+    if (!search.rounds) search.rounds.emplace(claimant_.get_scope(), search.query.account, search.options);
+    search.slice_end_time = context_.get_time() + kSearchSlice;
+    start_round(search);
+  }
 }
 
 void AccountLocator::start_round(Search& search) {
-  for (const std::string& name : search.rounds.start_round()) context_.send_message(name, search.query);
-  set_deadline(search, search.rounds.get_deadline());
+  for (const std::string& name : search.rounds->start_round()) context_.send_message(name, search.query);
+  set_deadline(search, search.rounds->get_deadline());
 }
 
 void AccountLocator::set_deadline(Search& search, TimePoint deadline) {
@@ -59,13 +86,14 @@ void AccountLocator::handle_reply(const std::string& sender_name, const Location
     return cancel_location(details.account);
   }
   Search& search = entry->second;
+  if (search.deadline == kNever) return;
   // A move costs the messages one round trip, instead of the interval between rounds.
   if (details.known_epoch > search.known_epoch && !details.holder_names.empty()) {
     search.known_epoch = details.known_epoch;
     context_.send_message(details.holder_names.front(), search.query);
   }
-  search.rounds.handle_reply(sender_name, details);
-  set_deadline(search, search.rounds.get_deadline());
+  search.rounds->handle_reply(sender_name, details);
+  set_deadline(search, search.rounds->get_deadline());
 }
 
 // --- Other nodes' searches ---
@@ -144,8 +172,15 @@ void AccountLocator::handle_grant(const std::string& account) {
 }
 
 void AccountLocator::run_update(bool is_tick) {
-  while (!deadlines_.empty() && context_.schedule.poll_deadline(deadlines_.begin()->first.first))
-    start_round(*deadlines_.begin()->second);
+  while (!deadlines_.empty() && context_.schedule.poll_deadline(deadlines_.begin()->first.first)) {
+    Search& search = *deadlines_.begin()->second;
+    if (context_.get_time() >= search.slice_end_time && !waiting_searches_.empty()) {
+      queue_search(search);
+    } else {
+      start_round(search);
+    }
+  }
+  start_waiting_searches();
   for (; !denials_.empty(); denials_.pop_front()) {
     const Denial& denial = denials_.front();
     const std::optional<ChangeOutcome> outcome = owner_.find_outcome(denial.partition_epoch, denial.position);

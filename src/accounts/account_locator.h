@@ -2,6 +2,8 @@
 // (docs/internals/messages.md, "Routes").
 #pragma once
 
+#include <list>
+
 #include "accounts/account_holder.h"
 #include "hst/message_store.h"
 
@@ -35,13 +37,13 @@ class AccountLocator final : public MessageStore {
 
  private:
   struct Search {
-    Search(SearchScope& scope, LocationQuery location_query, AccountClaim options)
-        : query(std::move(location_query)), rounds(scope, query.account, std::move(options)) {}
-
     LocationQuery query;
-    AccountSearch rounds;
-    TimePoint deadline = kNever;  // Its key in `deadlines_`.
+    AccountClaim options;
+    std::optional<AccountSearch> rounds;  // From its first round on.
     Epoch known_epoch;
+    TimePoint deadline = kNever;  // Its key in `deadlines_`, or kNever while it is in `waiting_searches_`.
+    std::list<Search*>::iterator queue_position;
+    TimePoint slice_end_time;
   };
   // The recent queries for an account that this node does not own.
   struct Inquiry {
@@ -63,6 +65,8 @@ class AccountLocator final : public MessageStore {
                     ClaimReply& reply);
   void handle_unregistered_account(const std::string& sender_name, const LocationQuery& query,
                                    Epoch partition_epoch);
+  void queue_search(Search& search);
+  void start_waiting_searches();
   void start_round(Search& search);
   void set_deadline(Search& search, TimePoint deadline);
 
@@ -73,6 +77,7 @@ class AccountLocator final : public MessageStore {
   std::deque<MessageEvent> events_;
   std::map<std::string, Search> searches_;
   std::map<std::pair<TimePoint, std::uint64_t>, Search*> deadlines_;  // With the ID of the search's query.
+  std::list<Search*> waiting_searches_;
   // A process does not repeat the IDs of an earlier one.
   std::uint64_t last_query_id_ = context_.incarnation.get_value() >> 16;
   std::map<std::string, Inquiry> inquiries_;

@@ -54,6 +54,7 @@ struct DecodedAccount {
   std::map<ConnectionId, SessionStage> session_stages;
   std::vector<ByteView> mailbox_changes;
   std::vector<ByteView> message_records;
+  std::size_t restart_count = 0;
 };
 
 void read_account_items(ByteView input, DecodedAccount& decoded) {
@@ -73,7 +74,8 @@ void read_account_items(ByteView input, DecodedAccount& decoded) {
     } else if (item == AccountItem::kMessages) {
       decoded.message_records.push_back(reader.read_field<ByteView>());
     } else if (item == AccountItem::kRestart) {
-      decoded = {.message_records = std::move(decoded.message_records)};
+      decoded = {.message_records = std::move(decoded.message_records),
+                 .restart_count = decoded.restart_count + 1};
     } else {
       throw_invalid_input("the account's state has the unknown item type {}", static_cast<int>(item));
     }
@@ -117,6 +119,8 @@ void AccountHost::restore_account(const AccountAcquired& acquired) {
   // A change in another version than its checkpoint's could not be applied.
   state_version_ = context_.application.get_protocol().state_version;
   needs_checkpoint_ = !decoded.application_state || acquired.state_version != state_version_;
+  // Each owner starts a pass, and one that leaves before its end removes nothing from the row.
+  needs_checkpoint_ |= decoded.restart_count > 2;
   activate_account(std::move(account));
 }
 
