@@ -9,7 +9,7 @@ namespace {
 constexpr std::size_t kTotalWindowSize = std::size_t{4} << 20;
 // The links also carry commits.
 constexpr std::size_t kMaxWindowSize = std::size_t{512} << 10;
-// A receipt waits this long for a batch in its direction, which saves a third of a book's datagrams.
+// A receipt waits this long for a batch in its direction, which saves its own datagram.
 constexpr Duration kReceiptDelay = std::chrono::milliseconds{50};
 constexpr std::size_t kMaxDelayedReceiptsSize = kMinWindowSize / 2;
 
@@ -29,7 +29,7 @@ void Receiver::add_batch(const std::string& node_name, Frame frame, Bytes input)
 
 bool Receiver::is_decided(const Disposition& disposition) const {
   return disposition.kind == Disposition::Kind::kRejected ||
-         store_.find_outcome(disposition.epoch, disposition.position).has_value();
+         find_outcome_(disposition.epoch, disposition.position).has_value();
 }
 
 bool Receiver::has_ready_deferred_message() const {
@@ -66,8 +66,7 @@ void Receiver::apply_commits(TimePoint now) {
     for (; batch.decided_count < batch.dispositions.size(); ++batch.decided_count) {
       Disposition& disposition = batch.dispositions[batch.decided_count];
       if (disposition.kind == Disposition::Kind::kRejected) continue;
-      const std::optional<ChangeOutcome> outcome =
-          store_.find_outcome(disposition.epoch, disposition.position);
+      const std::optional<ChangeOutcome> outcome = find_outcome_(disposition.epoch, disposition.position);
       if (!outcome) return;
       if (outcome != ChangeOutcome::kCommitted) disposition = {};
     }

@@ -8,7 +8,7 @@
 #include <functional>
 #include <list>
 
-#include "hst/account_store.h"
+#include "hst/account.h"
 #include "messages/frame.h"
 
 namespace hst::messages {
@@ -29,8 +29,11 @@ struct Disposition {
 class Receiver {
  public:
   using Handler = std::function<Disposition(const std::string& node_name, const Envelope&)>;
+  // As AccountStore::find_outcome().
+  using OutcomeFinder = std::function<std::optional<ChangeOutcome>(Epoch, std::uint64_t position)>;
 
-  Receiver(const AccountStore& store, Handler handler) : store_(store), handler_(std::move(handler)) {}
+  Receiver(OutcomeFinder find_outcome, Handler handler)
+      : find_outcome_(std::move(find_outcome)), handler_(std::move(handler)) {}
 
   // `frame` has a batch, and refers to the memory of `input`.
   void add_batch(const std::string& node_name, Frame frame, Bytes input);
@@ -79,7 +82,7 @@ class Receiver {
   void finish_batch(Batch& batch, TimePoint now);
   std::size_t get_window_size() const;
 
-  const AccountStore& store_;
+  const OutcomeFinder find_outcome_;
   const Handler handler_;
   absl::node_hash_map<std::string, Source> sources_;
   std::deque<Item> queued_messages_;

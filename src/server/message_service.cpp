@@ -19,7 +19,8 @@ MessageService::MessageService(const Context& context, std::function<TimePoint()
       store_(account_store_.get_message_store()),
       // The incarnation is random. With 56 of its bits, a number has 8 bytes.
       transmitter_(*this, account_store_, context.replicated_log->get_incarnation().get_value() >> 8),
-      receiver_(account_store_, std::bind_front(&MessageService::handle_envelope, this)) {
+      receiver_(std::bind_front(&AccountStore::find_outcome, &account_store_),
+                std::bind_front(&MessageService::handle_envelope, this)) {
   for (const std::string& name : context.application.list_permanent_accounts())
     create_account(name, /*is_urgent=*/false);
 }

@@ -1,0 +1,1 @@
+hst_add_test(messages_test hst_messages)
