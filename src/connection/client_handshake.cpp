@@ -2,6 +2,7 @@
 
 #include <utility>
 
+#include "connection/failover.h"
 #include "loss_recovery/redundancy_budget.h"
 
 namespace hst::core {
@@ -56,8 +57,10 @@ bool ClientHandshake::handle_packet(const BusyPacket& packet) {
   // The packet is not authenticated, so its delay is bounded.
   const Duration delay = std::min(packet.retry_delay, context_.config.liveness_timeout / 8);
   timer_.postpone(context_.now + delay);
-  // A resume that gave up before its turn would join the end of another member's queue.
-  if (resume_point_ && !std::exchange(has_waited_for_turn_, true)) timeout_.start(delay + timeout_duration_);
+  // A resume that gave up before its turn would join the end of another member's queue. It may wait in
+  // the server's own queue after `delay`.
+  if (resume_point_ && !std::exchange(has_waited_for_turn_, true))
+    timeout_.start(delay + timeout_duration_ + kFirstResumeHandshakeTimeout);
   is_deferred_ = true;
   return true;
 }

@@ -1,5 +1,7 @@
 #include "endpoint/ingress_queue.h"
 
+#include "endpoint/retry_schedule.h"
+
 namespace hst::core {
 namespace {
 
@@ -15,6 +17,10 @@ constexpr std::array<FifoLimits, kQueuedClasses.size()> kFifoLimits{{
     {250ms, 500},                    // One core completes these handshakes in that time.
 }};
 
+// The server slows down as it admits clients, so deferred ones return too early. Refused again, they would
+// join the end of the schedule.
+constexpr FifoLimits kDeferredHandshakeLimits{2s, 4096};
+
 // Decrypting this many bytes costs as much as a connection's event, reply and system calls.
 constexpr std::size_t kTurnSize = 12'000;
 // This many turns take longer than a cache miss.
@@ -27,6 +33,13 @@ constexpr std::size_t kMaxRetainedSize = 128 << 10;
 
 std::size_t get_memory_size(const IngressQueue::Datagram& datagram) {
   return sizeof datagram + datagram.bytes.size();
+}
+
+FifoLimits get_fifo_limits(const IngressQueue::Classification& classification) {
+  const bool was_deferred = classification.traffic_class == TrafficClass::kNewHandshake &&
+                            classification.handshake_age >= RetrySchedule::kMinDelay;
+  return was_deferred ? kDeferredHandshakeLimits
+                      : kFifoLimits[static_cast<std::size_t>(classification.traffic_class)];
 }
 
 }  // namespace
@@ -48,7 +61,7 @@ bool IngressQueue::push(const ReceivedDatagram& received, const Classification& 
     flow.datagrams.push_back(std::move(datagram));
   } else {
     const auto index = static_cast<std::size_t>(classification.traffic_class);
-    if (fifos_[index].size() >= kFifoLimits[index].max_count) return false;
+    if (fifos_[index].size() >= get_fifo_limits(classification).max_count) return false;
     if (classification.traffic_class == TrafficClass::kNewHandshake)
       queued_tokens_.insert(*classification.first_flight);
     fifos_[index].push_back(std::move(datagram));
@@ -94,9 +107,9 @@ IngressQueue::Datagram IngressQueue::pop_established() {
 }
 
 std::optional<IngressQueue::Datagram> IngressQueue::pop_expired(TimePoint now) {
-  for (std::size_t index = 0; index < fifos_.size(); ++index) {
-    if (!fifos_[index].empty() && now - fifos_[index].front().push_time > kFifoLimits[index].max_wait)
-      return pop_front(fifos_[index]);
+  for (std::deque<Datagram>& fifo : fifos_) {
+    if (!fifo.empty() && now - fifo.front().push_time > get_fifo_limits(fifo.front().classification).max_wait)
+      return pop_front(fifo);
   }
   return std::nullopt;
 }
