@@ -1,6 +1,7 @@
 #include "client/logon_attempts.h"
 
 #include <algorithm>
+#include <utility>
 
 namespace hst::core {
 namespace {
@@ -12,6 +13,10 @@ constexpr std::size_t kMaxConcurrentAttempts = 4;
 constexpr std::size_t kMaxIntervalDoublings = 10;
 // Bounds how long a logon misses a server that has returned. It still leaves a slow handshake over 10 s.
 constexpr Duration kMaxDoubledInterval = std::chrono::seconds{4};
+// A short BUSY has ended by then.
+constexpr Duration kMaxDeferral = std::chrono::milliseconds{500};
+// If all servers are busy, each further attempt reserves a turn that stays unused.
+constexpr std::size_t kMaxEarlyAttemptCount = 2;
 
 }  // namespace
 
@@ -22,15 +27,31 @@ LogonAttempts::LogonAttempts(const LogonOptions& options, TimePoint now, Callbac
       next_server_index_(options.first_server_index.value() % servers_.size()),
       attempt_interval_(options.attempt_interval),
       next_attempt_time_(now),
-      retry_deadline_(now + std::min(options.retry_timeout, kNever - now)) {}
+      retry_deadline_(now + std::min(options.retry_timeout, kNever - now)),
+      token_hash_(std::hash<std::string>{}(options.token)) {}
 
 TimePoint LogonAttempts::get_deadline() const {
+  const TimePoint time = get_attempt_time();
+  return time == kNever ? kNever : std::min(time, deferral_check_time_);
+}
+
+TimePoint LogonAttempts::get_attempt_time() const {
   const TimePoint deadline = std::max(next_attempt_time_, std::ranges::min(retry_times_));
   return deadline <= retry_deadline_ ? deadline : kNever;
 }
 
+// The next server in the list would get all clients of a busy one, and become busy too.
+bool LogonAttempts::try_avoid_busy_server() {
+  if (attempts_.empty() || !callbacks_.is_deferred(attempts_.back().handle)) return false;
+  next_server_index_ =
+      (attempts_.back().server_index + 1 + token_hash_ % (servers_.size() - 1)) % servers_.size();
+  return true;
+}
+
 void LogonAttempts::start_due_attempt(TimePoint now) {
   if (get_deadline() > now) return;
+  if (std::exchange(deferral_check_time_, kNever) <= now && try_avoid_busy_server()) next_attempt_time_ = now;
+  if (get_attempt_time() > now) return;
   std::size_t index = next_server_index_;
   while (retry_times_[index] > now) index = (index + 1) % servers_.size();
   next_server_index_ = (index + 1) % servers_.size();
@@ -38,6 +59,8 @@ void LogonAttempts::start_due_attempt(TimePoint now) {
   const std::size_t round_count = ++started_count_ / servers_.size();
   const Duration doubled_interval = attempt_interval_ * (1 << std::min(round_count, kMaxIntervalDoublings));
   next_attempt_time_ = now + std::max(attempt_interval_, std::min(doubled_interval, kMaxDoubledInterval));
+  if (started_count_ <= kMaxEarlyAttemptCount && started_count_ < servers_.size())
+    deferral_check_time_ = now + kMaxDeferral;
 }
 
 void LogonAttempts::add_server(ServerAddress server, TimePoint now) {

@@ -41,6 +41,9 @@ class LogonAttempts {
     std::size_t server_index;
   };
 
+  TimePoint get_attempt_time() const;
+  // Returns whether the newest attempt's server has deferred it, and then selects another one as the next.
+  bool try_avoid_busy_server();
   void start_attempt(std::size_t server_index);
   std::size_t get_server_index(ConnectionHandle handle) const;
   void abandon_attempts_if(const std::function<bool(const Attempt&)>& predicate);
@@ -54,6 +57,8 @@ class LogonAttempts {
   Duration attempt_interval_;
   TimePoint next_attempt_time_;
   TimePoint retry_deadline_;
+  TimePoint deferral_check_time_ = kNever;
+  std::size_t token_hash_;
 };
 
 // An attempt that a logon reply rejected, and after which the logon continued.

@@ -19,6 +19,7 @@ struct ScriptedServer {
   SocketAddress address;
   std::unique_ptr<Endpoint> endpoint;
   bool is_reachable = true;
+  bool is_busy = false;
   std::deque<Reason> refusals;    // Each aborts one new connection.
   std::deque<Reason> rejections;  // Each answers one logon request.
   std::string reply_override;
@@ -89,8 +90,13 @@ class ConnectorTest : public testing::Test {
     while (const auto transmit = sender.poll_transmit(buffer)) {
       const auto server = std::ranges::find(servers, transmit->destination, &ScriptedServer::address);
       if (server != servers.end() && !server->is_reachable) continue;
-      (server != servers.end() ? *server->endpoint : endpoint)
-          .handle_datagram(source, ByteView{buffer}.first(transmit->size));
+      const ByteView datagram = ByteView{buffer}.first(transmit->size);
+      if (server != servers.end() && server->is_busy) {
+        server->endpoint->set_busy(true);
+        server->endpoint->queue_datagram(source, datagram, now);
+      } else {
+        (server != servers.end() ? *server->endpoint : endpoint).handle_datagram(source, datagram);
+      }
     }
   }
 
@@ -141,6 +147,21 @@ class ConnectorTest : public testing::Test {
   std::optional<Connector> connector;
   std::deque<ConnectorEvent> events;
 };
+
+TEST_F(ConnectorTest, ClientsOfABusyServerSpreadOverTheOthersBeforeTheAttemptInterval) {
+  add_servers(8);
+  servers[0].is_busy = true;
+  options.first_server_index = 0;
+  options.attempt_interval = 5s;
+  for (int index = 0; index < 20; ++index) {
+    options.token = "token-" + std::to_string(index);
+    const TimePoint start_time = now;
+    start_logon();
+    wait_for_event<Connected>();
+    EXPECT_LT(now - start_time, 600ms);
+  }
+  EXPECT_GE(std::ranges::count_if(servers, [](const auto& server) { return server.request_count > 0; }), 4);
+}
 
 TEST_F(ConnectorTest, DeadServersCostOneIntervalEachAndLeaveNothingBehind) {
   add_servers(7);
