@@ -458,6 +458,13 @@ TimePoint ClientConnection::get_status_query_time() const {
 }
 
 TimePoint ClientConnection::get_input_ping_time() const {
+  // Without unsaved bytes, no retransmission carries the RESUME frame.
+  if (is_awaiting_activation() && !has_ended() && failover_->is_resuming() &&
+      stream_.get_send_buffer().get_unsaved_range().is_empty()) {
+    const TimePoint last_time = keepalive_.get_last_ping_time();
+    if (last_time == kImmediately) return kImmediately;
+    return last_time + std::max(get_answer_timeout(), keepalive_.get_request_age(last_time) / 2);
+  }
   if (!failover_ || has_ended() || handshake_ || keepalive_.get_request_time() != kNever) return kNever;
   return failover_->get_ping_time(keepalive_.get_last_ping_time());
 }

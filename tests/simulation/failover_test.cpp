@@ -149,6 +149,33 @@ TEST(FailoverTest, ConfirmedFenceGoesToOneMember) {
   EXPECT_EQ(counts.size(), 1U);
 }
 
+TEST(FailoverTest, IdleClientRepeatsItsResumeWithinAFewRtts) {
+  for (const int lost_count : {0, 1, 2}) {
+    SCOPED_TRACE(lost_count);
+    Testbed testbed(make_replicated_config());
+    ConnectionHistory& history = testbed.establish_connection(make_order_workload(2, 20s));
+    testbed.run_for(1s);
+    history.allow_failure();
+    testbed.source.kill_process();
+    TimePoint start_time = kNever;
+    TimePoint end_time = kNever;
+    int count = 0;
+    testbed.get_network().set_filter([&](const Datagram& datagram) {
+      if (datagram.sender != testbed.client.get_index() || datagram.receiver == testbed.source.get_index())
+        return true;
+      if (datagram.bytes.at(0) == core::HandshakePacket::kType)
+        start_time = std::min(start_time, testbed.get_time());
+      if (!core::is_protected_packet(datagram.bytes)) return true;
+      if (count == lost_count) end_time = testbed.get_time();
+      return count++ >= lost_count;
+    });
+    testbed.expect_exact_streams(history);
+    testbed.get_network().set_filter(nullptr);
+    EXPECT_EQ(history.get_resume_count(), 1U);
+    EXPECT_LE(end_time - start_time, (2 + 2 * lost_count) * kRtt);
+  }
+}
+
 TEST(FailoverTest, ResumeWaitsForBusyMembersInsteadOfTheDeadOwner) {
   Testbed testbed(make_replicated_config());
   ConnectionHistory& history = testbed.establish_connection(make_order_workload(300, 20ms));
