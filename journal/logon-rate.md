@@ -7,6 +7,12 @@
 It offers 1,000 logons a second to each admission node, so the setup takes at least 10 s. The median machine took 11.4 s, and a logon 0.47 s at p99. The last machines had over 50% steal, but their loops slept for 60% of the time.
 The generator added a fixed credit in each timer of 2 ms, so late timers lowered its rate. It now follows the clock, as for orders. The limit on logons in progress is unchanged. **This changes the offered load, not the venue.**
 
+## Then three slow admission nodes
+
+With that change, the next full size took 18 s on every terminal machine, with a p50 of 0.3 s and a p99 of 7.3 s for a logon. The generator's attempt interval is 2.5 s, so the p99 is three intervals, and the end is three intervals after the last start.
+`admission-1` to `admission-3` were slow. The connector tried them in the list's order, so each probably passed its overflow to the next. No log shows the attempts themselves.
+A client whose first or second attempt is still deferred by BUSY after 500 ms now tries another node at once, which its token's hash selects. The full size had not run with that when we wrote this.
+
 ## A logon's cost
 
 `hst_load venue --gateways 100 --terminals 60 --admission-nodes 6 --packets` counts the datagrams of 6,000 logons, as `0 logon`.

@@ -74,6 +74,13 @@ The protocol was thus at its limit of the timeout plus one RTT, except in three 
 3. **An account took two further commits**, FENCE and then RESUME, each forwarded to the leader. They are now one, as in an ordinary release. The model already lets a fence commit at any time, and a RESUME at any time after it, so it is unchanged.
    The median wait for the account fell only from 2.4 to 1.5 ms here. It is two server round trips, which took 35 to 100 ms each on the slow machines of the full size.
 
+### Resumes of 1 s
+
+The next full size had those three changes. Its faults had a p50 of 0.44 to 0.70 s and a p99 of 0.97 to 2.06 s, so **the expectation of 1 s was still missed**.
+We joined the members' 445 slow resumes with the terminals' logs. Most had their final offset in time, and then took 1.0 to 1.2 s. Those were all quiet terminals, and came from all members and moments.
+A client without unsaved bytes repeated its RESUME frame only with the ping of its first status query. With one lost packet, the simulator took 1,078 ms from the ClientHello to the RESUME, and now takes 78 ms.
+We did not find why that packet was missing on a nearly lossless network, and the full size had not run with the fix when we wrote this. The p99 of 1.8 s needs a further cause: only 20 of those resumes took that long.
+
 ### 10,000 connections
 
 | Change, cumulative; `hst_load mass_failover`, seed 1 | p50 / p99, s | Replies to queries, for each order |
