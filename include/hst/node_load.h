@@ -18,6 +18,7 @@ struct NodeLoad {
   Duration queue_delay{};            // The wait for the node's own CPU, without that for commits.
   std::uint64_t handoff_count = 0;   // Of the committed handoffs from this process.
   std::vector<std::string> members;  // From kMinWarmDelay on, the other members of the node's log group.
+  bool has_pending_moves = false;
 };
 
 // From this order_delay on, a gateway reports its load more often.
@@ -56,6 +57,7 @@ struct ShedLoad {
   // An account with more than this order rate, and more than all others together, causes the load, and stays.
   double max_account_rate = 0;
   std::vector<std::string> excluded_gateways;  // They have no room.
+  double normal_rate = 0;  // The mean order rate of the gateways with room, for this one's weight.
 };
 
 }  // namespace hst

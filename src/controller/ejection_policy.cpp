@@ -17,11 +17,12 @@ constexpr Duration kCommitHandoffTimeout = std::chrono::seconds{10};
 
 bool has_shedding_failed(const GatewayHistory& history) {
   if (history.first_shed_time == kNever || !history.is_persistently_slow()) return false;
-  const Duration idle_time = history.report_time - std::max(history.first_shed_time, history.handoff_time);
-  if (history.load.queue_delay < kSaturatedQueueDelay) return idle_time >= kCommitHandoffTimeout;
-  return idle_time >= kSaturatedHandoffTimeout ||
-         history.report_time - std::max(history.first_shed_time, history.first_slow_time) >=
-             kSaturatedShedTimeout;
+  const TimePoint start_time = std::max(history.first_shed_time, history.first_slow_time);
+  const Duration idle_time = history.report_time - std::max(start_time, history.handoff_time);
+  if (history.load.queue_delay < kSaturatedQueueDelay ||
+      history.previous_queue_delay < kSaturatedQueueDelay / 2)
+    return history.load.has_pending_moves && idle_time >= kCommitHandoffTimeout;
+  return idle_time >= kSaturatedHandoffTimeout || history.report_time - start_time >= kSaturatedShedTimeout;
 }
 
 }  // namespace

@@ -16,7 +16,6 @@ constexpr Duration kMinPersistentDelay = std::chrono::milliseconds{400};
 constexpr Duration kReportLifetime = std::chrono::seconds{3};
 constexpr Duration kRecentReportWindow = std::chrono::seconds{2};
 constexpr double kMaxNormalRateRatio = 2;
-constexpr Duration kMinMarkDuration = std::chrono::minutes{2};
 constexpr Duration kMaxMarkDuration = std::chrono::hours{1};
 
 }  // namespace
@@ -25,7 +24,7 @@ void MarkPeriod::follow_mark(bool is_marked, TimePoint now) {
   if (is_marked == is_running()) return;
   if (is_marked) {
     const bool is_repeated = end_time_ > now - kMaxMarkDuration;
-    duration_ = is_repeated ? std::min(2 * duration_, kMaxMarkDuration) : kMinMarkDuration;
+    duration_ = is_repeated ? std::min(2 * duration_, kMaxMarkDuration) : min_duration_;
     start_time_ = now;
   } else {
     start_time_ = kNever;
@@ -46,6 +45,7 @@ void GatewayHistory::add_report(const NodeLoad& new_load, TimePoint now) {
   if (new_load.handoff_count != load.handoff_count) handoff_time = now;
   recent_reports.push_back({now, new_load.order_delay});
   while (recent_reports.front().time <= now - kRecentReportWindow) recent_reports.pop_front();
+  previous_queue_delay = load.queue_delay;
   load = new_load;
   report_time = now;
 }
@@ -93,6 +93,8 @@ GatewaySurvey survey_gateways(const ClusterState::NodeMap& nodes, GatewayHistori
     survey.gateways.push_back(gateway);
     if (!gateway.has_room) continue;
     ++room_count;
+    survey.mean_normal_rate +=
+        (gateway.get_relative_rate() - survey.mean_normal_rate) / static_cast<double>(room_count);
     survey.max_normal_rate =
         std::max(survey.max_normal_rate, kMaxNormalRateRatio * gateway.get_relative_rate());
   }

@@ -12,11 +12,14 @@ namespace hst::controller {
 // returns on trial, and each repetition lasts twice as long.
 class MarkPeriod {
  public:
+  explicit MarkPeriod(Duration min_duration) : min_duration_(min_duration) {}
+
   void follow_mark(bool is_marked, TimePoint now);
   bool is_running() const { return start_time_ != kNever; }
   bool is_expired(TimePoint now) const { return is_running() && now - start_time_ >= duration_; }
 
  private:
+  Duration min_duration_;
   TimePoint start_time_ = kNever;  // When this controller first saw the present mark.
   TimePoint end_time_ = TimePoint::min();
   Duration duration_{};
@@ -35,6 +38,7 @@ struct GatewayHistory {
   bool is_persistently_slow() const;
 
   NodeLoad load;
+  Duration previous_queue_delay{};
   TimePoint report_time = TimePoint::min();
   std::deque<Report> recent_reports;  // Of the last 2 s, since the last ShedLoad. Oldest first.
   // Of the latest reports, if all of them are slow and none has less than 3/4 of an earlier one's delay.
@@ -43,8 +47,9 @@ struct GatewayHistory {
   std::size_t slow_report_count = 0;
   TimePoint handoff_time = TimePoint::min();  // Of the last report with a new handoff_count.
   TimePoint first_shed_time = kNever;         // Of the first ShedLoad since the delay was normal.
-  MarkPeriod warm_period;
-  MarkPeriod ejection_period;
+  // A machine that other tenants slow down stays slow for minutes, and a warm gateway still serves.
+  MarkPeriod warm_period{std::chrono::minutes{5}};
+  MarkPeriod ejection_period{std::chrono::minutes{2}};
 };
 using GatewayHistories = std::map<std::string, GatewayHistory, std::less<>>;
 
@@ -68,6 +73,7 @@ struct GatewaySurvey {
   // The highest order rate for each weight among the gateways with room, doubled. More than that is a busy
   // gateway or account, and not a slow machine. It might overload its next gateways too.
   double max_normal_rate = 0;
+  double mean_normal_rate = 0;  // The mean among them.
 };
 
 // Also notes the marks that have begun or ended in `nodes`. `is_connected` tells whether a node has a

@@ -55,9 +55,9 @@ LoadMoves plan_moves(const GatewaySurvey& survey) {
       moves.marks.push_back({record.node.name, true});
       ++warm_count;
     }
-    moves.shed_requests[record.node.name] = {survey.limits.compute_shed_share(load.order_delay),
-                                             survey.max_normal_rate * record.node.weight,
-                                             list_gateways_without_room(survey)};
+    moves.shed_requests[record.node.name] = {
+        survey.limits.compute_shed_share(load.order_delay), survey.max_normal_rate * record.node.weight,
+        list_gateways_without_room(survey), survey.mean_normal_rate * record.node.weight};
   }
   return moves;
 }

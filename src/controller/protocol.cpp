@@ -38,8 +38,9 @@ namespace hst {
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(DirectoryChange, drain_marks, overrides, revocations)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(IssuerSecret, id, secret)
 NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(NodeLoad, order_delay, order_rate, queue_delay, handoff_count,
-                                                members)
-NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShedLoad, share, max_account_rate, excluded_gateways)
+                                                members, has_pending_moves)
+NLOHMANN_DEFINE_TYPE_NON_INTRUSIVE_WITH_DEFAULT(ShedLoad, share, max_account_rate, excluded_gateways,
+                                                normal_rate)
 }  // namespace hst
 
 namespace hst::controller {

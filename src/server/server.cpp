@@ -138,6 +138,7 @@ class Server::Implementation {
   server::Drainer drainer{context, scheduler, targets};
   server::AccountKeeper accounts{context, runner, scheduler, drainer};
   server::PlacementReconciler reconciler{context, targets, scheduler, drainer, operations};
+  server::LoadShedder shedder{context, scheduler, drainer, operations};
   const server::Disconnector disconnector{context, runner};
   server::ControlService control{context, config, targets, scheduler, drainer, operations, disconnector};
   const server::EventRouter router{context, runner,     targets, scheduler,   admission,
@@ -275,6 +276,7 @@ std::optional<NodeLoad> Server::poll_load() {
   const auto handoffs = metrics.attempts_by_outcome.find(to_string(HandoffOutcome::kCommitted));
   NodeLoad load{*delay, metrics.order_rate.get_rate(get_time()), implementation_->endpoint.get_queue_delay(),
                 handoffs == metrics.attempts_by_outcome.end() ? 0 : handoffs->second};
+  load.has_pending_moves = get_pending_move_count() > 0;
   const ReplicatedLog* log = implementation_->config.replicated_log;
   const LogGroup* group = log != nullptr ? log->find_group(log->get_incarnation()) : nullptr;
   if (*delay >= kMinWarmDelay && group != nullptr) {
@@ -285,11 +287,7 @@ std::optional<NodeLoad> Server::poll_load() {
   return load;
 }
 
-void Server::shed_load(const ShedLoad& request) {
-  Implementation& parts = *implementation_;
-  if (!parts.drainer.is_draining())
-    server::shed_load(parts.context, parts.scheduler, parts.operations, request);
-}
+void Server::shed_load(const ShedLoad& request) { implementation_->shedder.handle_request(request); }
 
 NodeStatus Server::get_status() const { return implementation_->control.get_status({}); }
 

@@ -107,6 +107,7 @@ TEST(MovePlannerTest, RequestExcludesTheGatewaysWithoutRoomAndEndsWithTheDelay) 
   EXPECT_THAT(gateways.shed_requests[0].excluded_gateways, ElementsAre("0", "1"));
   EXPECT_DOUBLE_EQ(gateways.shed_requests[0].share, 0.875);
   EXPECT_DOUBLE_EQ(gateways.shed_requests[0].max_account_rate, 2000);
+  EXPECT_DOUBLE_EQ(gateways.shed_requests[0].normal_rate, 1000);
   gateways.set_delay("0", 40ms);
   gateways.run_for(1h);
   EXPECT_EQ(gateways.shed_requests.size(), 2);
@@ -126,8 +127,8 @@ TEST(MovePlannerTest, GatewayThatIsWarmWheneverItsAccountsReturnIsTriedLessOften
     gateways.set_delay("0", gateways.nodes["0"].is_warm ? 0ms : 100ms);
     gateways.run_for(200ms);
   }
-  // After 2, 4, 8 and 16 minutes.
-  EXPECT_EQ(std::ranges::count(gateways.warm_marks, "-0"), 4);
+  // After 5, 10 and 20 minutes.
+  EXPECT_EQ(std::ranges::count(gateways.warm_marks, "-0"), 3);
 }
 
 TEST(EjectionPolicyTest, EjectsOnlyAfterTheHandoffsHaveFailed) {
@@ -136,17 +137,20 @@ TEST(EjectionPolicyTest, EjectsOnlyAfterTheHandoffsHaveFailed) {
     Duration queue_delay;
     bool completes_handoffs;
     std::optional<Duration> expected_time;
+    bool has_pending_moves = true;
   };
   const TestCase test_cases[] = {
       {"saturated, without handoffs", 1s, false, 800ms},
       {"saturated despite handoffs", 1s, true, 3200ms},
       {"slow commits, without handoffs", 0s, false, 10200ms},
+      {"slow commits, and nothing to move", 0s, false, std::nullopt, false},
       {"slow commits, with handoffs", 0s, true, std::nullopt},
   };
   for (const TestCase& test_case : test_cases) {
     SCOPED_TRACE(test_case.name);
     Gateways gateways(4);
     gateways.loads["0"] = {1s, 1000, test_case.queue_delay};
+    gateways.loads["0"].has_pending_moves = test_case.has_pending_moves;
     gateways.completes_handoffs = test_case.completes_handoffs;
     EXPECT_THAT(gateways.run_for(test_case.expected_time.value_or(1h)), IsEmpty());
     EXPECT_EQ(gateways.run_for(200ms).size(), test_case.expected_time ? 1U : 0U);

@@ -35,9 +35,10 @@ class WarmGatewayTest : public ServerFixture {
     return indexes;
   }
 
-  std::vector<std::size_t> shed_to_last_gateway(double share, double max_account_rate) {
+  std::vector<std::size_t> shed_to_last_gateway(double share, double max_account_rate,
+                                                double normal_rate = 0) {
     set_warm_mark("gateway-0", true);
-    get_gateway(0).server->shed_load({share, max_account_rate, {"gateway-1", "gateway-2"}});
+    get_gateway(0).server->shed_load({share, max_account_rate, {"gateway-1", "gateway-2"}, normal_rate});
     return wait_for_placement();
   }
 
@@ -59,6 +60,19 @@ TEST_F(WarmGatewayTest, AccountThatCausesTheLoadStays) {
 TEST_F(WarmGatewayTest, BusiestAccountLeavesIfOtherGatewaysCarrySuchRates) {
   start_accounts({90, 6, 4});
   EXPECT_THAT(shed_to_last_gateway(0.5, 1000), ElementsAre(3, 0, 0));
+}
+
+TEST_F(WarmGatewayTest, QuietAccountsStayOnceTheLoadHasLeft) {
+  start_accounts({200, 1, 200, 1, 1});
+  EXPECT_THAT(shed_to_last_gateway(1, 1000, /*normal_rate=*/1000), ElementsAre(3, 0, 3, 0, 0));
+}
+
+TEST_F(WarmGatewayTest, AccountsLeaveAFewAtATime) {
+  start_accounts(std::vector(30, 40));
+  set_warm_mark("gateway-0", true);
+  get_gateway(0).server->shed_load({.share = 1});
+  EXPECT_EQ(get_gateway(0).server->get_pending_move_count(), 12);
+  EXPECT_THAT(wait_for_placement(), testing::Each(testing::Ne(0)));
 }
 
 TEST_F(WarmGatewayTest, OverriddenAccountStays) {
