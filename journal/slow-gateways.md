@@ -1,4 +1,6 @@
-# Ejecting a slow gateway
+# Warm and slow gateways
+
+The first four sections describe the ejection alone. [Warm gateways](#warm-gateways) and what follows replace its conditions and its hidden 0.7 s.
 
 ## Problem
 
@@ -45,11 +47,67 @@ An ejection also needs a latest delay of 400 ms. On a busy host, `group_failures
 At [full size](full-size-runs.md), 25 of 26 ejections caused 73 to 1,415 elections, and failovers of up to 23 s. An owner behind a slow machine has the CPU time to campaign at once, before the member has committed its fence.
 `hst_load slow_machine --eject true` had shown that all along in its "group changes", which we had not read. An ejected owner now waits 1 s, which took that count from 265 to 7. The full size has not run again.
 
+## Warm gateways
+
+Runs 4 and 5 ejected 7 and 19 gateways, and 3,543 and 12,927 connections failed over without a fault. But 90% of a gateway's orders come from about 33 of its 667 terminals, so a few handoffs should suffice.
+
+| Option | Verdict |
+|---|---|
+| An override for each moved account | A record each, and nothing tells it from an operator's. Not built |
+| A lower weight | One record, but the hash selects the accounts: half of the connections for half of the load. Not built |
+| The gateway decides alone | It cannot know that its peers have room. Not built |
+| **One mark, which only keeps connections from arriving, and `ShedLoad` messages** | The placement is unchanged, so the reconciler treats the gateway as it does an unreachable one, and returns the accounts when the mark ends |
+
+The signal is the delay against the peers' median. The order rate says nothing about a slow machine, and a batching loop is fully busy long before its capacity. The rate only protects a dominant account and sets the floor.
+
+`hst_load slow_machine`, with 4 or 8 seeds, before the change of the next section. The figures are those of the lossy drain, except the failovers.
+
+| | p99 of algorithmic orders | p99 handoff delay | Failovers |
+|---|---|---|---|
+| No controller | 1,254 ms | 1,821 ms | 0 |
+| Ejection alone, without the simulator's link socket | 710 ms | 1,309 ms | 535 in one seed of four |
+| Warm mark first | 24 ms | 826 ms | 0 |
+
+There was no failover either with stalls of up to 0.5 s, with account state, or for a gateway with a third of its CPU time at 30% loss. A machine that passes a fifth of its datagrams was ejected in one seed of four.
+
+**Precedence.** Real nodes already read their links from a socket of their own, which the load simulator now models. What still waited was READY, behind the connection's own orders.
+From a queue delay of 50 ms on, a leaving connection's packets therefore join the class of handoffs. That gained nothing that we could separate from noise with real processes, whose CPU limit varied between runs.
+Handling those packets on arrival instead made no difference in the simulator. We spent three wrong guesses on a simulated node that seemed to starve its input or output; the simulator had charged disk work to the socket's quantum.
+
+## The first full-size run with warm marks
+
+It had no ejection and no failover without a fault, but a p99 handoff duration of 3.05 s. About 90 gateways became warm, and their 297 requests selected 10,085 connections.
+On four machines with 40 to 68% steal the delay outlasted the busy accounts, so batches of 64 quiet ones followed. They gained nothing, and about 760 moves were aborted, most of them probably by their 5 s timeout. Each of those counts as an infinite duration, of 880 that the p99 allows.
+After 2 minutes the accounts returned to machines that were still slow.
+
+Now quiet accounts stay below a floor, 12 moves run at a time, the timeout is the usual 30 s, and a mark lasts 5 minutes. The simulated slow machine then moves 11 to 33 connections. These changes were not separated, and precede the next full-size run.
+Continuing a request with quiet accounts moved 420 in one seed, because its rates were from the ramp at the start; only busy accounts continue one.
+
+## The fence as the last step
+
+A gateway is ejected only if its own queue is long and its handoffs do not complete. One that waits for commits gets 10 s, because the fence and the resumes would wait for the same members.
+An ejected gateway then sends STALL to all its clients at once, since a quiet one would otherwise notice only with its next order.
+
+That exposed a bug: a client that had consented to a handoff spaced its probes by the source's queue delay, so it reported the source's fence to the target 3 s late.
+
+| `hst_load slow_node`, 4 seeds | p99 of algorithmic orders | Normal after |
+|---|---|---|
+| Shedding, and then the old ejection | 3.6 s | Over 4 s |
+| STALL to all clients | 3.6 s | 3.75 s |
+| A probe at the source's loss | 1.3 s | 1.9 s; 2.2 (1.25 to 2.75) with 8 seeds and a longer fault |
+
+Real processes: `slow_node.toml` with 4 gateways of 3,333 orders/s, on 4 cores of a busy host, and a limit of 7 s. A gateway needs about 30% of a core.
+
+| Share of a core | Result | Longest wait of an order |
+|---|---|---|
+| 4%, `eject_slow_gateways = false` | | 6.9, 6.9, 6.7 s: the whole limit |
+| 4% | Ejected | 2.9, 3.8, 2.6 s; 3.2 with account state; 3.6 after the change to 12 moves |
+| 6% | Slow handoffs; ejected after 4 s in one run of two | 6.7, 4.1 s |
+| 7.5 to 10% | 39 to 234 handoffs, no failover | 0.5 to 1.3 s in four runs; 6.1 s with account state at 8% |
+
 ## What stands in the way of 2 s
 
-Detection takes 1.2 to 1.4 s, because the backlog of a pause must not cause an ejection. A client then still has the timeout of the last QUEUE_DELAY until the owner's next packet reaches it.
-That was 2.5 s; a client now extends its timeout to at most 1 s, which took the p99 above from 0.9 to 0.7 s. A gateway that saves no order at all reports its queue delay instead.
+With 4% of a core, one iteration of the loop takes 300 to 700 ms. The gateway needs two of them to report its delay, two more to show that no handoff completes, and two to learn of the ejection and tell its clients.
+A shorter quantum on a throttled node, or members that tell the clients, would save about a second. Fencing without trying handoffs would save 0.6 s, and bring back the failovers of runs 4 and 5.
 
-## Not built
-
-Moves off a gateway that is busy and not slow, a command for an ejection, a check that the members have room, and skipping an account that also has a connection which cannot resume. Such a connection waits for its handoff.
+Between 6 and 8%, the queue delay stays below 400 ms while orders wait for over a second, so the 3 s rule does not apply. We left that threshold, because the slowest machines at full size reported up to 107 ms when they were marked, and we have no later figures of them.
