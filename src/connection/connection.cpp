@@ -6,9 +6,6 @@ namespace {
 // This report still makes a client batch its orders, and extends its failover_timeout to only 0.5 s.
 constexpr Duration kMaxEjectedDelay = 200ms;
 
-// More datagram messages than this get packets of their own.
-constexpr std::size_t kMaxAttachedDatagramSize = 256;
-
 // The peer has received a reply, and has then had no data to send for kLateAckDelay.
 bool is_late_acknowledgement(const PacketHeader& header) {
   return !header.segment && header.acknowledgement && header.acknowledgement->delay >= kLateAckDelay;
@@ -227,10 +224,9 @@ void Connection::start_epoch(const PathEstimate& estimate) {
       peer_capabilities_);
 }
 
-// The peer's timeout has room for jitter, for the delay that this side reports and for a commit.
+// The peer's timeout has room for the delay that this side reports and for a commit.
 Duration Connection::get_reply_delay() const {
-  const Duration jitter = is_recorded_ ? stream_.get_rtt_jitter() : 0s;
-  return std::min(get_queue_delay() + 4 * jitter, kLateAckDelay) / 2 + (is_recorded_ ? kCommitWait : 0s);
+  return std::min(get_queue_delay(), kLateAckDelay) / 2 + (is_recorded_ ? kCommitWait : 0s);
 }
 
 void Connection::measure_loss(const Channel& channel, const Packet& packet) {
@@ -388,12 +384,10 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
         peer_capabilities_, packet.frames);
   }
 
-  const std::size_t datagram_size = datagrams_ && is_sending() ? datagrams_->get_size() : 0;
   is_reply_due_ |= poll_loss_alert();
   const bool is_due = std::exchange(is_reply_due_, false) || packet.frames.get_size() > 0 ||
                       now >= std::min(stream_deadline_, channel_->get_votes().get_deadline());
   if (is_due) {
-    if (datagram_size > 0 && datagram_size <= kMaxAttachedDatagramSize) datagrams_->write_frames(packet);
     channel_->get_votes().write_frames(now, stream_, packet.frames);
     attach_frames(packet.frames);
     write_loss_reports(packet.frames);
@@ -402,7 +396,7 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
       packet.frames.write_tagged(
           QueueDelayFrame{has_failover_request() ? std::min(delay, kMaxEjectedDelay) : delay});
     if (sends_data) write_stream(packet);
-  } else if (datagram_size > 0) {
+  } else if (datagrams_ && datagrams_->get_size() > 0 && is_sending()) {
     datagrams_->write_frames(packet);
   } else {
     return std::nullopt;

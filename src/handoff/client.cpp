@@ -51,11 +51,7 @@ void ClientHandoff::handle_vote(const VoteFrame& frame) {
 
 // The answer follows the source's last commit and the vote, which meet the queues of both servers.
 RepeatSchedule ClientHandoff::get_ready_schedule() const {
-  RepeatSchedule schedule = host_.get_stream().get_repeat_schedule(/*round_trip_count=*/2);
-  // The target probe has measured any current queue, which an idle stream has not.
-  schedule.timeout.queue_delay =
-      std::max(schedule.timeout.queue_delay, consent_.target_rtt - host_.get_stream().get_rtt());
-  return schedule;
+  return host_.get_stream().get_repeat_schedule(/*round_trip_count=*/2);
 }
 
 void ClientHandoff::write_source_frames(TimePoint now, Writer& frames) {

@@ -17,8 +17,7 @@ class PeerSender {
 
   virtual ~PeerSender() = default;
   virtual void send_message(LinkKind link_kind, const PeerMessage::Body& body) = 0;
-  // Reliable, and may overtake other messages.
-  virtual void send_vote(Vote vote) = 0;
+  void send_vote(Vote vote) { send_message(LinkKind::kControl, VoteMessage{vote}); }
   // Reliable while the control link has little to send, and otherwise a datagram.
   virtual void forward_chunk(ChunkMessage chunk) = 0;
   // The part of the bulk link's stream that the target has yet to read. The first call opens the link, and

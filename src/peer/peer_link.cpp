@@ -14,12 +14,6 @@ void PeerLink::send_datagram(const PeerMessage& message) {
   use_connection().send_datagram(encode_peer_message(message, context_.message_buffer));
 }
 
-void PeerLink::send_urgent_message(const PeerMessage& message) {
-  // One retransmission repairs a smaller backlog.
-  if (get_backlog().get_size() >= kBaseDatagramSize) send_datagram(message);
-  send_message(message);
-}
-
 void PeerLink::queue_background_message(Bytes message) {
   background_size_ += message.size();
   background_queue_.push_back(std::move(message));

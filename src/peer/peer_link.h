@@ -16,8 +16,6 @@ class PeerLink {
   void send_message(const PeerMessage& message);
   // Unreliable, and may overtake other messages.
   void send_datagram(const PeerMessage& message);
-  // Reliable. The message may also arrive once more, ahead of earlier ones.
-  void send_urgent_message(const PeerMessage& message);
   // Queues `message` for flush_background_messages().
   void queue_background_message(Bytes message);
   // Sends the part of the queue that `pacer` allows. Call it again for each Writable event.

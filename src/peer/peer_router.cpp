@@ -69,10 +69,6 @@ class PeerRouter::Sender final : public PeerSender {
     if (link) link->send_message({attempt_, body});
   }
 
-  void send_vote(Vote vote) override {
-    if (peer_->control_link) peer_->control_link->send_urgent_message({attempt_, VoteMessage{vote}});
-  }
-
   void forward_chunk(ChunkMessage chunk) override {
     constexpr std::size_t kMaxBacklogSize = 32 << 10;  // A bulk connection must not delay other attempts.
     if (!peer_->control_link) return;
