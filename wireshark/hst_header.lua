@@ -1,4 +1,4 @@
--- The header of a protected packet (docs/internals/protocol.md, "Protected packets").
+-- The header of a protected packet (docs/internals/wire-format.md, "Protected packets").
 local gcm = require("hst_gcm")
 
 local header = {

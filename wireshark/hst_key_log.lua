@@ -1,4 +1,4 @@
--- The key log and the key schedule (docs/internals/protocol.md, "Keys").
+-- The key log and the key schedule (docs/internals/wire-format.md, "Keys").
 local hmac = require("openssl.hmac")
 
 local KeyLog = {}

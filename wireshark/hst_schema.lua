@@ -1,5 +1,5 @@
 -- The frames, peer messages and cleartext packets by their type byte
--- (docs/internals/protocol.md, "Wire format").
+-- (docs/internals/wire-format.md).
 -- Each has a name and its fields as NAME:ENCODING. The default encoding is an integer.
 local TICKET = " incarnation:id status_key:secret store_position"
 local QUESTION = " client_route challenge:token fence:boolean connection_id:id epoch incarnation:id"

@@ -1,5 +1,5 @@
 // Pre-shared keys for peer links, with which a first contact needs no public-key operation
-// (docs/internals/protocol.md, "Pre-shared keys").
+// (docs/internals/wire-format.md, "Pre-shared keys").
 #pragma once
 
 #include <array>

@@ -7,7 +7,7 @@
 
 namespace hst::core {
 
-// Carries one side of a Handshake in HandshakePackets (protocol.md, "Handshake").
+// Carries one side of a Handshake in HandshakePackets (wire-format.md, "Handshake").
 class HandshakeStream {
  public:
   // `identity` has the fields that all of this side's packets share.

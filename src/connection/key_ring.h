@@ -12,9 +12,9 @@ namespace hst::core {
 // The key with which a client resumes `ownership` at the server `name`.
 PreSharedKey make_resume_key(const ResumeKey& key, const ConnectionEpoch& ownership, const std::string& name);
 
-// A server's pre-shared keys (protocol.md, "Pre-shared keys"). It gives an issuer a secret, and later derives
-// each key of that issuer from its label, so it stores nothing for a key that it accepts. A key that it
-// cannot derive only costs a handshake with certificates.
+// A server's pre-shared keys (wire-format.md, "Pre-shared keys"). It gives an issuer a secret, and later
+// derives each key of that issuer from its label, so it stores nothing for a key that it accepts. A key that
+// it cannot derive only costs a handshake with certificates.
 class KeyRing {
  public:
   // `config` must outlive the object.

@@ -4,7 +4,7 @@
 
 namespace hst::controller {
 
-// Gives each node the pre-shared keys of its peer links to all others (docs/internals/protocol.md,
+// Gives each node the pre-shared keys of its peer links to all others (docs/internals/wire-format.md,
 // "Pre-shared keys"). It stores nothing, and no link waits for it.
 class LinkKeyIssuer {
  public:

@@ -8,7 +8,7 @@
 
 namespace hst::core {
 
-// The server's side of all incomplete handshakes (protocol.md, "Handshake").
+// The server's side of all incomplete handshakes (wire-format.md, "Handshake").
 class Listener {
  public:
   Listener(EndpointContext& context, ConnectionTable& table)

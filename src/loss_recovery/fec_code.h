@@ -1,4 +1,4 @@
-// A sliding-window random linear code over stream offsets (protocol.md, "FEC").
+// A sliding-window random linear code over stream offsets (wire-format.md, "FEC symbols").
 #pragma once
 
 #include "base/range_set.h"

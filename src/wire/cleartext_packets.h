@@ -1,4 +1,4 @@
-// The packets that are exchanged without an epoch's keys (protocol.md, "Cleartext packets").
+// The packets that are exchanged without an epoch's keys (wire-format.md, "Cleartext packets").
 #pragma once
 
 #include "hst/delivery_store.h"

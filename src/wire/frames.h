@@ -1,4 +1,4 @@
-// The control frames of a protected packet (protocol.md, "Frames").
+// The control frames of a protected packet (wire-format.md, "Frames").
 #pragma once
 
 #include "wire/packet_header.h"

@@ -1,4 +1,4 @@
-// What each side of a handshake tells the other inside TLS (protocol.md, "Handshake parameters").
+// What each side of a handshake tells the other inside TLS (wire-format.md, "Handshake parameters").
 #pragma once
 
 #include "wire/frames.h"

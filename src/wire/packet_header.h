@@ -1,4 +1,4 @@
-// The cleartext header of a protected packet (protocol.md, "Protected packets").
+// The cleartext header of a protected packet (wire-format.md, "Protected packets").
 #pragma once
 
 #include <optional>
