@@ -47,7 +47,6 @@ class SegmentSender {
   TrainLossFrame take_train_losses() { return recovery_.take_train_losses(); }
   AnswerDelay& get_answer_delay() { return answer_delay_; }
   void set_local_queue_delay(Duration delay) { local_queue_delay_ = delay; }
-  void set_peer_queue_delay(Duration delay) { peer_queue_delay_ = delay; }
   Duration get_peer_queue_delay() const { return peer_queue_delay_; }
   const LossRecovery& get_recovery() const { return recovery_; }
   LossEstimator& get_loss_estimator() { return recovery_.get_loss_estimator(); }

@@ -39,12 +39,9 @@ void Stream::skip_to(StreamOffset send_offset, StreamOffset receive_offset, Stre
 
 void Stream::start_epoch(const PathEstimate& estimate, std::size_t datagram_size_limit,
                          Capabilities peer_capabilities) {
-  // Until the new owner reports its own delay, a late answer on a clean path means the same overload.
-  const Duration peer_queue_delay = is_path_lossy() ? 0s : get_peer_queue_delay();
   // The servers of one cluster commit about equally fast.
   const AnswerDelay answer_delay = sender_.get_answer_delay();
   sender_ = SegmentSender(sender_.get_role(), estimate, datagram_size_limit, peer_capabilities, send_buffer_);
-  sender_.set_peer_queue_delay(peer_queue_delay);
   sender_.get_answer_delay() = answer_delay;
   if (needs_early_history(sender_.get_recovery())) receive_buffer_.keep_history();
   // The previous owner may have frozen before the last ACK and window update reached it.
