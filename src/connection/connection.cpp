@@ -224,9 +224,10 @@ void Connection::start_epoch(const PathEstimate& estimate) {
       peer_capabilities_);
 }
 
-// The peer's timeout has room for the delay that this side reports and for a commit.
+// The peer's timeout has room for jitter, for the delay that this side reports and for a commit.
 Duration Connection::get_reply_delay() const {
-  return std::min(get_queue_delay(), kLateAckDelay) / 2 + (is_recorded_ ? kCommitWait : 0s);
+  const Duration jitter = is_recorded_ ? stream_.get_rtt_jitter() : 0s;
+  return std::min(get_queue_delay() + 4 * jitter, kLateAckDelay) / 2 + (is_recorded_ ? kCommitWait : 0s);
 }
 
 void Connection::measure_loss(const Channel& channel, const Packet& packet) {

@@ -35,6 +35,8 @@ class RttEstimator {
   bool has_sample() const { return has_sample_; }
   Duration get_smoothed() const { return smoothed_; }
   Duration get_deviation() const { return deviation_; }
+  // The part of the deviation that samples have confirmed.
+  Duration get_jitter() const { return std::min(deviation_, std::max(smoothed_, latest_) - get_minimum()); }
   Duration get_minimum() const { return std::min(minimum_, smoothed_); }
   Duration get_latest() const { return latest_; }
   // For retransmission timers: follows a growing queue at once, so that retransmissions do not sustain it.

@@ -33,6 +33,7 @@ class Stream {
   Duration get_min_rtt() const { return sender_.get_recovery().get_rtt().get_minimum(); }
   Duration get_peer_queue_delay() const { return sender_.get_peer_queue_delay(); }
   Duration get_latest_rtt() const { return sender_.get_recovery().get_rtt().get_latest(); }
+  Duration get_rtt_jitter() const { return sender_.get_recovery().get_rtt().get_jitter(); }
   // For stream data.
   RetransmissionTimeout get_timeout() const { return sender_.get_timeout(); }
   // For a control message whose answer takes `round_trip_count`.
