@@ -74,7 +74,8 @@ std::uint32_t clamp_window(double window) {
 struct CongestionController::Model {
   bool is_starting;
   bool is_internal = false;
-  double startup_limit = 0;  // The window grows only while it is in use.
+  bool is_congested = false;  // The loss grows with the sender's rate.
+  double startup_limit = 0;   // The window grows only while it is in use.
   std::uint32_t previous_window = 0;
   Round round;
   unsigned round_count = 0;
@@ -150,8 +151,9 @@ void CongestionController::handle_lost(std::size_t size, TimePoint sent_time, bo
 }
 
 void CongestionController::handle_delivered(TimePoint now, std::size_t size, TimePoint sent_time,
-                                            Duration network_rtt, RttEstimator& rtt) {
+                                            Duration network_rtt, bool is_congested, RttEstimator& rtt) {
   if (!model_) return;
+  model_->is_congested = is_congested;
   Round& round = model_->round;
   round.delivered_size += static_cast<double>(size);
   round.min_rtt = std::min(round.min_rtt, network_rtt);
@@ -269,7 +271,10 @@ void CongestionController::handle_delayed_round(double loss_rate, RttEstimator& 
     return;
   }
   double window = window_ * std::max(0.5, 1.0 * rtt.get_queue_threshold() / model.round.min_rtt);
-  if ((is_lossless || model.is_internal) && model.delayed_round_count <= kMaxDelayedRoundCount) {
+  // Random loss beside another sender's queue would otherwise hold an order stream far below its rate.
+  const bool is_loss_random = !model.round.is_bulk && !model.is_congested;
+  if ((is_lossless || is_loss_random || model.is_internal) &&
+      model.delayed_round_count <= kMaxDelayedRoundCount) {
     window = std::max(window, std::min(window_ * kGrowthGain, kDelayTolerantWindow));
   }
   window_ = clamp_window(window);

@@ -34,9 +34,9 @@ class CongestionController {
                    const RttEstimator& rtt);
   void handle_lost(std::size_t size, TimePoint sent_time, bool has_met_queue);
   // `sent_time` is that of the latest packet among those delivered. `network_rtt` is the latest sample
-  // without the hosts' queues.
+  // without the hosts' queues. `is_congested` is the verdict of the CongestionDetector.
   void handle_delivered(TimePoint now, std::size_t size, TimePoint sent_time, Duration network_rtt,
-                        RttEstimator& rtt);
+                        bool is_congested, RttEstimator& rtt);
 
  private:
   struct Model;

@@ -56,7 +56,7 @@ bool LossRecovery::handle_sack(TimePoint now, const Acknowledgement& acknowledge
   if ((had_queue && host_delay == 0s) || rtt_.has_queue(network_rtt)) mark_queued_packets(*latest);
   sacked_end_ = std::max(sacked_end_, latest->number + 1);
   congestion_.handle_delivered(now, earlier_bytes_in_flight - bytes_in_flight_, latest->time, network_rtt,
-                               rtt_);
+                               !allows_redundancy(), rtt_);
   detect_losses(now, ranges);
   is_congested_ = congestion_detector_.is_congested(now);
   // The losses so far were the senders' own, and justify no redundancy later either.

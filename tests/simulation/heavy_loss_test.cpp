@@ -1,7 +1,9 @@
 // The delay and the cost of commits, handoffs and orders at 30% loss, in virtual time.
 #include <set>
 
+#include "sim/load/load_run.h"
 #include "sim/simulator/measurement.h"
+#include "support/logging.h"
 #include "tests/simulation/testbed.h"
 #include "wire/cleartext_packets.h"
 
@@ -55,6 +57,22 @@ TEST(HeavyLossTest, CommitsOfDistantMembersNeedNoRetransmission) {
 TEST(HeavyLossTest, CommitsNeedNoRetransmissionWhilePeerLinksBatch) {
   EXPECT_LT(to_seconds(measure_p99_commit_latency(2 * LinkConditions{}.delay)),
             to_seconds(kMaxCommitLatency));
+}
+
+// No host reports the delay in the terminals' machine, so the clients take it for a queue in the network.
+TEST(HeavyLossTest, BusyConnectionsKeepTheirRateOnAStallingMachine) {
+  set_log_level(LogLevel::kOff);
+  LoadResult result = run_load({.gateway_count = 2,
+                                .terminals_per_gateway = 20,
+                                .orders_per_gateway = 5000,
+                                .terminal_machine_count = 1,
+                                .machine = {.datagram_cost = 20us, .stall_share = 0.5},
+                                .fault_loss = 0.3,
+                                .fault_duration = 4s},
+                               /*seed=*/1, /*classifies_packets=*/false);
+  const Duration latency = compute_percentile(result.latencies.at("3 fault excess_latency algorithmic"), 99);
+  fmt::print("p99 order latency {:.3f} s\n", to_seconds(latency));
+  EXPECT_LT(to_seconds(latency), 1);
 }
 
 TEST(HeavyLossTest, CopiesOfHandoffMessagesShareTheirSends) {
