@@ -72,7 +72,7 @@ Each ran by itself in `hst_load`: `venue` on shared cores and stalling machines,
 | Rule | Without it | Decision |
 |---|---|---|
 | A vote behind a backlog is also sent as a datagram | No change | Removed, with the frames that other packets carried |
-| A server's acknowledgement waits for twice the jitter | No change | Removed |
+| A server's acknowledgement waits for twice the jitter | No change there, but `QueueOverflowReducesTheSendRate` fails | Stays |
 | READY's timeout includes the probe's RTT | No change | Removed |
 | A new epoch inherits the peer's queue delay | No change | Removed |
 | A first timeout assumes 1/16 loss | Retail orders at the onset: 81 instead of 68 | Stays |
@@ -81,7 +81,47 @@ Each ran by itself in `hst_load`: `venue` on shared cores and stalling machines,
 | The FEC window restarts; a handoff resends half of a round trip; a link counts jitter as distance | With all three off, three tests fail | Stay |
 | Credit grows; an unsampled link's RTT is bounded; FEC delays loss detection | These cases hardly reach them | Stay |
 
+protocol.md now has 7,100 words, but only because the wire format has a page of its own. The release's page had 5,700 beside its wire format. **So the page does not have fewer rules**: we removed three and added five.
+
+## A busy connection that falls behind
+
+At full size, one or two accounts of several thousand orders/s were up to 21 s behind. One cause reproduces in the simulator: a delay that no host reports, together with any loss above 2%, took the client's window down to 2,400 bytes.
+Its own packets caused neither, and its orders kept coming. We did not confirm that this was the cause at full size. Without loss, 64 KiB still carry only 2,700 orders/s at an RTT of 150 ms.
+
+| `hst_load venue --gateways 2 --terminals 20 --load 1.5 --terminal-machines 1 --machine-stalls 0.5 --machine-cost 0.00002 --drain 0 --rebalance 0 --fault 4 --tail 2 --seeds 3` | p50 | p99 |
+|---|---|---|
+| Before | 261 | 3,347 |
+| The floor of 64 KiB also holds under loss, unless the sender is bulk or its trains show congestion (chosen) | 66 | 473 |
+| A floor of 256 KiB for every sender | 48 | 3,067 |
+
+A log's link has the same mode. Behind a starved proxy on the shared host, one sent 1.5 MB/s at an RTT of 25 ms while 3 MB piled up. With a floor of 512 KiB that backlog vanished, but the orders were as late. We did not adopt it.
+
 ## Question for many machines
 
 Do these changes lower the wide drain's delay on machines that stall and pay for each datagram? Two further variants trade copies against queues, which one machine cannot decide: 4 instead of 12 ms of jitter as distance, and a link window
 that delay and loss cannot push below 512 KiB instead of 64.
+
+| Wide drain on 42 machines, alternating | p99 handoff delay | p99 of the other orders | p99 duration |
+|---|---|---|---|
+| Before (63dcdc81) | 38, 50, 57 | 41, 37, 39 | 306, 315, 327 |
+| Changes 1 to 5, with the trace | 39, 42, 62 | 37, 36, 37 | 310, 308, 329 |
+| And 4 ms of jitter | 39, 36, 55 | 31, 31, 36 | 298, 312, 331 |
+| Instead a link window of 512 KiB | 42, 51, 34 | 31, 34, 31 | 312, 317, 306 |
+
+Eleven of twelve runs met the target of 60 ms. **That is this cluster's merit**: the old code met it too, and the runs do not separate the variants. The changes cost 5% more datagrams. The cluster took about 38 core-hours.
+The 4 ms also lower `slow_source` from 293 to 239, and no allowance at all to 181. They are the next thing to try, on idle cores by themselves. Our only runs there had them together with the larger window and a target that resends the source's
+replies before its activation commits: 57, 30 and 49 in the short venue, with a generator lag of 12, 5 and 19 ms. None of the three was adopted.
+
+## What stands in the way
+
+| Target | Measured | Obstacle |
+|---|---|---|
+| `venue`: 30 ms | 31 to 39 for the lossy handoffs alone | Their worst 2% average 36 ms: 19 to 27 are lost orders and replies, and 7 the commit. Two copies for busy clients cut the algorithmic p90 by half, for 1.5 datagrams more per order |
+| At 1% loss: 7 ms | 12, 12, 12; retail 7, other orders 8 to 9 | In 28 to 38 of the worst 47 handoffs the longest wait is the commit, whose p99 is 7 ms. Nine in ten are busy connections, which take the worst of many orders. Loss and the cutover decide almost none |
+| 8 datagrams for an order | 8.03 in `hst_load venue --drain 0`, 7.86 before; 8.8 with its drain | The retransmissions' copies |
+| 40 for a handoff | 76 in `hst_load drain --gateways 20 --cores 0` | 25 are control packets of the client's link. The probe order that measures the delay is an order of a quiet terminal, which costs 25 by itself there |
+| `unpaced_drain`: 50 ms and 5 s | Shortened to 9 s: 204, 292, 3,087, 684, 236 and 1,476 ms; 4.3 to 11.4 s | Its load generator, below |
+
+In `unpaced_drain` the median delay is 10 to 14 ms, and the p99 follows the generator's lag of 65 to 1,493 ms. Three of those six runs exceeded its limit of 100 ms. A terminal process runs for 30 to 44% of the time, and the worst one waits for a core for
+55 to 90%: it is always runnable, beside 64 nodes of equal priority. The simulator has a p99 of 9 ms when each node has a core. A drain over 4.3 s gained nothing: 1,351, 1,200 and 189.
+`hst run` lowers the nodes' priority only above two nodes per core, and this scenario has exactly two. Lowering it on every saturated host is untested.
