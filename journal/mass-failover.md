@@ -115,6 +115,8 @@ so its BUSY slots were too early, and returning clients were refused again and l
 | Receiving | 4% | 10% |
 
 The TLS share fell because the workers now allocate the connection and export its secret, and take 48 first flights instead of 12. What remains is flat. Runs beside other jobs, at a load of 50 to 65, had p99s of 5 to 13 s with either version, and say nothing.
+**The last alternating runs showed no gain, and may show a loss.** At a load of 25 to 49, the p99 was 4.3, 3.9 and 3.7 s before and 4.3, 4.9 and 5.5 s after, and with account state 5.9 and 5.1 s. The later program also has the send thread and other changes.
+No idle machine was available, so repeat that first. If the loss is real, try 4 tasks for each handshake worker again: the workers share one `malloc` arena with the loop, whose lock took 6% of it.
 Much more needs resumes at nodes that are no members. At the venue's 667 connections the members are far from this limit.
 
 **At full size, a slow member keeps its half.** A failover has seven sequential round trips between the members, or five without account state.
