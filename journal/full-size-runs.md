@@ -822,3 +822,7 @@ Cores of a machine up to the 90%               role  total  nodes  proxies  term
 ## Question after warm gateways
 
 On 250 contended machines, do moves off warm gateways replace the ejections, so that no connection fails without a fault, and do the drain, failovers and logons then meet their limits? One machine has no unequal hosts at this load.
+
+## Question after run 6
+
+Do fewer warm moves, the logons' change of admission node and the earlier resumes bring the p99 handoff duration, the logons and the failovers within their limits, without and with account state?
