@@ -4,6 +4,7 @@ The traders are accounts without terminals, so the figures are those of the mess
 """
 
 import argparse
+import bisect
 import collections
 import itertools
 import json
@@ -59,7 +60,7 @@ def run_cluster(arguments: argparse.Namespace, directory: pathlib.Path) -> None:
 def find_percentile(counts: collections.Counter[int], fraction: float) -> float:
     latencies = sorted(counts)
     totals = itertools.accumulate(counts[latency] for latency in latencies)
-    index = next(index for index, total in enumerate(totals) if total >= fraction * counts.total())
+    index = bisect.bisect_left(list(totals), fraction * counts.total())
     return (latencies[index] + 1) * LATENCY_RESOLUTION_MS
 
 

@@ -24,7 +24,21 @@ I wrote the code before the model, against the plan, and measured afterwards ins
 
 ## Measurements
 
-MEASUREMENTS
+`bench/message_capacity.py`, with three copies unless stated. Each row is one run, and the time is from a trader's turn to its fill's turn, without terminals. *Busy* is a 32-core machine with a load of 60 to 180 from other work.
+
+| Machine | Books, gateways, traders | Orders/s | p50, p99 in ms | A book's CPU time for each order |
+|---|---|---|---|---|
+| Quiet, logs on disk | 16, 8, 20,000 | 100,000 for 20 s | 7.1, 20.5 | 84 us, at 6,250 orders/s each |
+| Quiet, logs in memory | The same | The same | 1.5, 3.2 | 126 us: faster commits make smaller batches |
+| Busy, logs in memory | 1, 4, 100,000 | 20,000 for 8 s | 3.5, 12.7 | 27 us |
+| Busy, logs in memory | 1, 16, 400,000 | 40,000 for 20 s | 555, 5,580; every sent order was filled | 21 us |
+| Busy, one copy in memory | 1, 600, 6,000 | 40,000 offered, about 23,000 filled | Seconds, and growing | About 44 us for each filled order |
+| Busy, logs in memory; SIGKILL of the book's node | 1, 4, 2,000 | 3,000 | The longest took 1,339 | |
+| The same with SIGTERM | 1, 4, 2,000 | 3,000 | The longest took 71 | |
+| The same | 1, 4, 200,000 | 12,000 | The longest took 1,047 | |
+
+**One book with 600 senders is not shown to reach 40,000 orders/s.** 600 nodes beside other work left the book half a core to one. Its profile there is flat but for the kernel's wake-ups of the receiving processes, about a quarter, which separate machines would not charge to it.
+A further run at 20,000 orders/s did worse: the book got a fifth of a core, and the gateways sent 7 datagrams for each order. I believe that their searches swept the cluster, because with one copy no member answers for a starved owner, but I did not trace it.
 
 ## What went wrong
 
@@ -38,4 +52,4 @@ MEASUREMENTS
 - A large row still moves at the cutover. Copy the row's blocks to the claimant at the invitation, log them there as a row that is not activated, and grant only the suffix. The prefix removal must wait meanwhile.
 - The members adopt a dead owner's account only when someone asks for it, or at the seal. A flag in the row for a non-empty outbox would let them take such accounts after `member_timeout`, but receipts would then have to be recorded promptly.
 - An exception reloads the whole account. Restoring only the application's object from the owner's own table would keep the ledger, the routes and the row.
-- A book's limit is its datagrams, not its messages. With many senders, try a delayed transport ACK that leaves with the fill, and then relays that merge the batches of a rack.
+- Measure one book with 600 senders on separate machines. If its datagrams are the limit, try a delayed transport ACK that leaves with the fill, and then relays that merge the batches of a rack.
