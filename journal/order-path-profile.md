@@ -37,7 +37,24 @@ Waking and delivery are the load generator's share: on a network card, the termi
 | A scan prefetches its rows | At 50,000 rows, a change of members overloaded a gateway that was 60% busy | A part of 128 KiB, with cold caches: 0.69 to 0.85 ms before, 0.30 to 0.49 after (15 samples each, busy) |
 | Parts of small rows are 4 ms apart | The same | Not measured by itself |
 | No `malloc_trim` on a busy loop | The log of iterations | Removes periodic stalls of 7 to 32 ms. A first version took a node that only answers keepalives for busy, which would have kept its peak memory |
-| The connection count needs no scan | One iteration of 3 to 6 ms in each second, at the runner's status request | Not measured by itself |
+| The connection count needs no scan | One iteration of 3 to 6 ms in each second, at the runner's status request | No such iteration remains in `large_table` |
+
+### All of them
+
+The same commit with and without these changes, quiet, three alternating runs in their order. The host took 68 s of CPU time from the machine during the first run with them, and 23 s during the second.
+
+| | Without | With | Target |
+|---|---|---|---|
+| 50,000 orders/s for 10 s: us per order | 30.1, 30.3, 29.5 | 28.0, 27.3, 28.2 | 24 |
+| Its p50, ms | 2.6, 4.4, 2.9 | 3.1, 2.7, 3.1 | |
+| Its p99, ms | 8.3, 24, 17 | 23, 19, 8.8 | 6 |
+| One core at 15,000 orders/s for 4 s: p99, ms | 9.4, 43, 11 | **3,037**, 7.1, 5.0 | 5, at 45,000 |
+| 3,333 orders/s for 4 s: us per order | 204, 211, 231 | 235, 201, 215 | 190 |
+| `large_table`, one run: p50 and p99, ms | | 3.1; 2,370 | |
+| The same at 10,000 orders/s; its longest iteration | | 1.9; 8.2; 8.7 ms, at a change of members | 5 ms |
+| `order_latency` with `busy_poll` and logs in memory, one run: p50, ms | | 0.176; 0.105 to 0.155 on earlier machines | 0.12 |
+
+Only the dense load's CPU time is a clear gain, of 7%. The collapse on one core also occurred without the changes, at 20,000 orders/s. Runs as short as these include the filling of new journal files.
 
 ### The send thread
 
