@@ -17,7 +17,7 @@ One of a venue's 64 books takes 31,000 orders/s from 600 nodes, and has exchange
 | The checkpoint of 400,000 counters | A pass, and one record that removes the row's prefix | A whole checkpoint: megabytes in one batch, every few seconds. A row for each part: they would have to move together |
 | Who takes a silent owner's account | A member, by an ordinary claim at itself | The sender: 600 nodes would compete for the book |
 | How a book exists | The application lists it, and the registry creates it during a search | A claim from each node at its start: they take the account from each other |
-| Suspension | An owner counts as failed until it has lasted for 3 s after its first message | "No message has committed": other senders' messages commit before the fatal one arrives, so it would end every node in turn |
+| Suspension | An owner counts as failed until it has lasted for 200 ms after its first message | "No message has committed": other senders' messages commit before the fatal one arrives, so it would end every node in turn |
 | The feed | A delivery record in the account's row, with connection 0 | A pseudo connection for each pair: a fence voids records by their row. The account epoch already orders them, so cursors are unchanged |
 
 I wrote the code before the model, against the plan, and measured afterwards instead of first. The model found no defect in the rules.
@@ -44,6 +44,7 @@ A further run at 20,000 orders/s did worse: the book got a fifth of a core, and 
 
 - **A B-tree for the counters**, chosen so that a pass could use sorted names, took 26% of a book's samples with 40,000 senders. An append-only table with a hash index takes 4% with 100,000, and a pass walks it by index.
 - **Searches collapsed.** 17 nodes that each created 25,000 accounts at once never finished: each search repeats its queries and widens after 5 s, so the answering nodes stayed saturated. A node now runs 256 searches, and queues the rest. A book would have met the same after the loss of many gateways.
+- **Healthy accounts were suspended.** An owner first had to last for 3 s, so three unrelated kills, 1 to 2 s apart, suspended a trader in the exchange's test. With 200 ms, a fatal message that arrives later than that costs one more node.
 - **The simulator missed a mutation.** It finds a transmission before the commit at seed 43 and an accepted gap at seed 15, but not a receipt for a void batch in 400 seeds, because a fenced node rarely still commits. `ReceiverTest` covers that.
 - With the pass's limits set to 0 accounts and 4 bytes, 400 seeds passed. The suite as committed has too few accounts for a pass, which `LedgerTest` and `MessageTest` cover.
 

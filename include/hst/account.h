@@ -80,7 +80,7 @@ class Account {
   // What the unconfirmed messages to `receiver` leave of kMaxOutboxSize. A message needs its size plus
   // kAccountMessageOverhead.
   std::size_t get_send_capacity(std::string_view receiver) const;
-  // Three consecutive owners have failed within 3 s of their first message, which may have caused that. The
+  // Three consecutive owners have failed within 200 ms of their first message, which may be the cause. The
   // account returns all messages with ReturnReason::kSuspended until end_suspension().
   bool is_suspended() const;
   void end_suspension();

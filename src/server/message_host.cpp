@@ -12,8 +12,9 @@ namespace {
 using messages::Disposition;
 
 constexpr std::uint64_t kMaxFailoverCount = 3;
-// Every sender has found the new owner, and has repeated its messages, within it.
-constexpr Duration kProbationDuration = std::chrono::seconds{3};
+// An owner that handles messages for this long has made progress. The senders that waited for it have
+// repeated their messages by then, and unrelated failures are rarely that close.
+constexpr Duration kProbationDuration = std::chrono::milliseconds{200};
 // A checkpoint of this many counters has about 10 kB.
 constexpr std::size_t kMaxCheckpointPeerCount = 1024;
 // Consecutive names share their prefixes only within a part.
@@ -71,6 +72,7 @@ Disposition MessageHost::receive_message(const messages::Envelope& envelope) {
       if (!outcome) return {Disposition::Kind::kDeferred, epoch, *probation_position_};
       if (outcome != ChangeOutcome::kCommitted) return {};
       probation_position_ = 0;
+      probation_timer_.set_timeout(kProbationDuration);
     }
     // A returned message cannot be returned again, so it waits for the end of a suspension.
     if (header.sequence_number > next_number || (is_suspended() && header.return_reason)) return {};
@@ -129,7 +131,6 @@ bool MessageHost::start_probation() {
     ledger_.set_health({.is_suspended = true});
   } else if (!is_suspended()) {
     ledger_.set_health({.failover_count = failover_count + 1});
-    probation_timer_.set_timeout(kProbationDuration);
   }
   if (!try_record_changes()) return false;
   probation_position_ = context_.replicated_log->get_account_store().find_end_position(ledger_.get_epoch());

@@ -186,6 +186,19 @@ TEST_F(MessageTest, MessageThatBlocksEachOwnerSuspendsTheAccount) {
   expect_lines("book", {"alice: a"});
 }
 
+TEST_F(MessageTest, FailoversWithProgressInBetweenDoNotSuspendTheAccount) {
+  for (std::size_t number = 0; number < 4; ++number) {
+    send_text("alice", "book", std::to_string(number));
+    wait_for_lines("book", number + 1);
+    run_for(400ms);
+    TestNode& owner = *find_owner("book");
+    stop_node(owner);
+    start_node(owner);
+  }
+  send_text("alice", "book", "4");
+  expect_lines("book", make_numbered_lines("alice: ", 5));
+}
+
 TEST_F(MessageTest, LogHasEachHandledMessageWithItsSender) {
   for (const char* text : {"a", "refuse", "b"}) send_text("alice", "book", text);
   expect_lines("alice", {"book handler_failed: refuse"});
