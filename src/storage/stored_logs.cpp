@@ -56,8 +56,10 @@ StoredRange::ReadResult StoredRange::read_entries(std::uint64_t index) {
     return {reader->get_info().generation, reader->read_entries(index), reader->find_block_end(index)};
   }
   segments::SegmentHistory& history = *std::get<segments::SegmentHistory*>(source);
-  const auto [generation, entries] = history.read_entries(log, index);
-  ReadResult result{generation, {{index, index + entries.size()}}, history.find_next_index(log, index)};
+  const auto [generation, entries, is_segment_archived] = history.read_entries(log, index);
+  if (entries.empty()) return {.next_index = history.find_next_index(log, index)};
+  is_archived = is_segment_archived;
+  ReadResult result{generation, {{index, index + entries.size()}}};
   for (const Entry& entry : entries) encode_chunk_entry(view_entry(entry), result.entries.data);
   return result;
 }
@@ -82,7 +84,6 @@ void StoredLogs::add_segments(const std::vector<LogFileSystem*>& file_systems) {
     });
   }
   segments::SegmentHistory& history = segments_.emplace(holders, /*includes_archives=*/true);
-  const bool has_archive = std::ranges::any_of(holders, &LogFileSystem::has_archive);
   for (const segments::SegmentHistory::Log& source : history.list_logs()) {
     StoredLog& log = get_log(source.log);
     log.owner_name = source.owner_name;
@@ -93,7 +94,7 @@ void StoredLogs::add_segments(const std::vector<LogFileSystem*>& file_systems) {
     log.first_time = SystemTime::min() + Duration(process_count_);
     log.process_index = process_count_++;
     for (const IndexRange& range : segments::list_ranges(source.indexes))
-      log.ranges.push_back({source.log, range, &history, has_archive});
+      log.ranges.push_back({source.log, range, &history});
   }
   for (std::size_t index = 0; index < holders.size(); ++index) {
     const segments::LogSummary& scan = history.get_summaries()[index];

@@ -28,7 +28,7 @@ struct StoredRange {
   IndexRange range;
   // A ChunkWriter holds the entries of a journal. Readers prefer the earlier alternatives.
   std::variant<ChunkFile, ChunkWriter, segments::SegmentHistory*> source;
-  bool is_archived = false;
+  bool is_archived = false;  // For segments, it describes the entries of the last read.
 
   // Waits for the disk. Requires that `range` contains `index`.
   ReadResult read_entries(std::uint64_t index);

@@ -147,7 +147,7 @@ class Conversion {
     const std::uint64_t end_index = log.facts.end_index > 0 ? log.facts.end_index : UINT64_MAX;
     for (const IndexRange& range : list_ranges(log.indexes)) {
       for (std::uint64_t index = range.begin; index < std::min(range.end, end_index);) {
-        const auto [generation, entries] = history_.read_entries(log.log, index);
+        const auto [generation, entries, is_archived] = history_.read_entries(log.log, index);
         if (entries.empty()) {
           const std::uint64_t next_index = history_.find_next_index(log.log, index);
           report_unreadable_entries(log.log, {std::exchange(index, next_index), next_index});

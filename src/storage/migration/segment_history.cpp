@@ -216,8 +216,8 @@ SegmentHistory::Entries SegmentHistory::read_entries(Incarnation log, std::uint6
   for (SegmentRun& run : runs_) {
     const std::optional<Extent> extent = run.find_extent(log, index);
     if (!extent) continue;
-    Entries result{extent->generation.number, run.read_entries(*extent)};
-    if (!result.entries.empty()) return result;
+    std::vector<Entry> entries = run.read_entries(*extent);
+    if (!entries.empty()) return {extent->generation.number, std::move(entries), run.is_archived(*extent)};
   }
   return {};
 }
@@ -227,6 +227,13 @@ std::uint64_t SegmentHistory::find_next_index(Incarnation log, std::uint64_t ind
   for (const SegmentRun& run : runs_) {
     if (const std::optional<Extent> extent = run.find_extent(log, index))
       next_index = std::min(next_index.value_or(UINT64_MAX), extent->range.end);
+  }
+  // Another disk's copy can begin within the unreadable extents.
+  for (const SegmentRun& run : runs_) {
+    if (run.find_extent(log, index)) continue;
+    for (std::uint64_t later_index = index + 1; later_index < next_index.value_or(0); ++later_index) {
+      if (run.find_extent(log, later_index)) next_index = later_index;
+    }
   }
   return next_index.value_or(index + 1);
 }

@@ -36,6 +36,7 @@ class SegmentHistory {
   struct Entries {
     std::uint64_t generation = 0;
     std::vector<Entry> entries;
+    bool is_archived = false;
   };
 
   // The file systems must outlive this object.

@@ -17,7 +17,7 @@ struct CommittedEntry {
 // commit marks of their last entries.
 class SegmentRun {
  public:
-  explicit SegmentRun(LogFileSystem& file_system) : reader_(file_system) {}
+  explicit SegmentRun(LogFileSystem& file_system) : file_system_(file_system), reader_(file_system) {}
 
   void apply_batch(const SegmentHeader& segment, const Batch& batch);
   Catalog& get_catalog() { return catalog_; }
@@ -28,6 +28,10 @@ class SegmentRun {
   void copy_inferred_indexes(Incarnation log, IndexSet& output) const;
   std::map<GenerationId, Catalog::Generation> list_open_generations(Incarnation log) const;
 
+  // Requires that its segment is readable.
+  bool is_archived(const Extent& extent) const {
+    return !file_system_.find_inode(get_segment_name(extent.location.segment_number));
+  }
   std::vector<Entry> read_entries(const Extent& extent) { return reader_.read_entries(extent); }
   std::optional<CommittedEntry> read_committed_entry(Incarnation log, std::uint64_t index);
   // Finds the entries without a commit mark that precede `successor` in the committed log.
@@ -39,6 +43,7 @@ class SegmentRun {
                                    const CommittedEntry& successor);
   std::optional<Entry> read_entry(std::optional<Extent> extent);
 
+  const LogFileSystem& file_system_;
   Catalog catalog_;
   EntryReader reader_;
   // The open extents of the last segment, if it is compacted. Only the next checkpoint adds them to catalog_.
