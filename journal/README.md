@@ -11,6 +11,7 @@ Each file records one decision: the problem, the options with their measurements
 | [accounts](accounts.md) | Accounts |
 | [af-xdp](af-xdp.md) | AF_XDP beside the kernel's socket |
 | [assumptions-review](assumptions-review.md) | Review of assumptions and cryptography |
+| [authentic-views](authentic-views.md) | What a stolen node key can write |
 | [background-traffic](background-traffic.md) | Background traffic yields to orders |
 | [baseline](baseline.md) | Baseline |
 | [benchmark-review](benchmark-review.md) | Fairness review of the benchmarks |
@@ -42,6 +43,7 @@ Each file records one decision: the problem, the options with their measurements
 | [drain-tail](drain-tail.md) | The slowest handoffs of a lossy drain |
 | [edge-clients](edge-clients.md) | The edge's clients and their conformance test |
 | [edge-independent-test](edge-independent-test.md) | An independent test of the edge and its clients |
+| [edge-throughput](edge-throughput.md) | The edge's throughput and failures |
 | [edge](edge.md) | The edge |
 | [endpoint-durability](endpoint-durability.md) | Who makes a record durable |
 | [exchange-example](exchange-example.md) | Orders and fills between a gateway and a matching engine |
@@ -65,6 +67,7 @@ Each file records one decision: the problem, the options with their measurements
 | [handoff-model](handoff-model.md) | Making three chained handoffs searchable |
 | [handoff-pacing](handoff-pacing.md) | Pacing and batching of handoffs |
 | [handoff-trade-offs](handoff-trade-offs.md) | Handoff trade-offs |
+| [heavy-loss-recovery](heavy-loss-recovery.md) | Recovery from heavy loss |
 | [heavy-loss](heavy-loss.md) | Commits and drains at 30% loss |
 | [history-digests](history-digests.md) | Checking histories from per-connection digests |
 | [host-names](host-names.md) | Host names and multihomed hosts |
@@ -80,15 +83,21 @@ Each file records one decision: the problem, the options with their measurements
 | [load-simulator](load-simulator.md) | Reproducing the load failures in the simulator |
 | [log-records](log-records.md) | Records instead of tombstones |
 | [log-sync](log-sync.md) | Inline or pipelined sync, prewritten segments, and when to commit |
+| [logon-rate](logon-rate.md) | What limits 400,000 logons |
 | [lossy-drain-copies](lossy-drain-copies.md) | `lossy_drain` misses its limits on 8 cores |
 | [lossy-peers](lossy-peers.md) | Comparing under packet loss, and with other stores |
+| [mailbox](mailbox.md) | The mailbox |
 | [mass-failover](mass-failover.md) | The failover of 10,000 connections |
+| [memory-of-unsaved-replies](memory-of-unsaved-replies.md) | Unsaved replies count once for each copy |
+| [messages-between-accounts](messages-between-accounts.md) | Messages between accounts |
 | [metadata-stores](metadata-stores.md) | The controller's stores |
 | [metrics-server](metrics-server.md) | The metrics server |
 | [mtu-black-hole](mtu-black-hole.md) | Detecting a lower path MTU |
 | [node-limits](node-limits.md) | What a node does at its limits |
 | [node-memory](node-memory.md) | Node memory under faults |
 | [one-wakeup-per-commit](one-wakeup-per-commit.md) | One wake-up for each commit |
+| [operator-commands](operator-commands.md) | Status in one request, rollouts and lost domains |
+| [order-path-profile](order-path-profile.md) | The order path after the journal: profile and limits |
 | [order-path](order-path.md) | CPU per order with 10,000 connections |
 | [orphaned-logs](orphaned-logs.md) | Final offsets that stayed unknown without a second lost disk |
 | [overload-control](overload-control.md) | Overload control |
@@ -116,10 +125,11 @@ Each file records one decision: the problem, the options with their measurements
 | [sealed-targets](sealed-targets.md) | Handoffs to a node whose log is sealed |
 | [server-api](server-api.md) | The server API |
 | [session-end-at-close](session-end-at-close.md) | A session ends in the turn that closes it |
+| [session-end-record](session-end-record.md) | A session's end travels to its account |
 | [session-events](session-events.md) | Ending a session that nobody owns |
 | [simulator-failover](simulator-failover.md) | Checking commits, fences and resumes in simulation |
 | [simulator](simulator.md) | Reaching every handoff transition in simulation |
-| [slow-gateways](slow-gateways.md) | Ejecting a slow gateway |
+| [slow-gateways](slow-gateways.md) | Moving accounts off warm gateways, and ejecting slow ones |
 | [slow-members](slow-members.md) | Replacing a member that lags |
 | [soak-results](soak-results.md) | What the soaks reported (open) |
 | [socket-calls](socket-calls.md) | recvmmsg and sendmmsg, io_uring or AF_XDP |
@@ -137,6 +147,7 @@ Each file records one decision: the problem, the options with their measurements
 | [tombstones](tombstones.md) | An old disk revived a log that had ended |
 | [udp-driver](udp-driver.md) | Socket calls of the UDP driver |
 | [unfinished-repairs](unfinished-repairs.md) | Repairs that never ended |
+| [verified-marks](verified-marks.md) | Where the log records' code and model disagreed |
 | [wide-cluster](wide-cluster.md) | 640 nodes on 8 cores |
 | [wire-format](wire-format.md) | Wire format |
 | [wireshark-dissector](wireshark-dissector.md) | The Wireshark dissector |

@@ -1,4 +1,4 @@
-// The messages between a consumer and one node: docs/guides/feed.md, "Protocol".
+// The messages between a consumer and one node: docs/internals/feed.md, "Protocol".
 #pragma once
 
 #include "hst/log_payload.h"

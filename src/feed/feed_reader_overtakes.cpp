@@ -1,5 +1,5 @@
 // A record or session start that a skip has let a later item of its connection or account overtake must not
-// follow when its node or disk returns: docs/guides/feed.md, "What blocks the feed". The cursor has the
+// follow when its node or disk returns: docs/internals/feed.md, "Skipping". The cursor has the
 // offset of each connection that may have overtaken one, because the overtaking record may be unreachable or
 // expired by then.
 #include <algorithm>

@@ -1,4 +1,4 @@
-// The order of entries that have no link to their predecessors: docs/guides/feed.md, "Order".
+// The order of entries that have no link to their predecessors: docs/internals/feed.md, "Order".
 #include <algorithm>
 
 #include "feed/feed_reader.h"
