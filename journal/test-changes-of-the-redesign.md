@@ -68,11 +68,11 @@ A model that wrote none of these changes read the changed tests in `git diff -M 
 | `CheckpointTest.ChangeOfMembersWritesTheTableInSmallCommits...` | Its limit of 256 KiB applies to `*.segment` files, of which there are none, so that assertion always passes | **Done** in 6365b687: it measures `journal-*`, and requires a size above 0 |
 | `limit_cpu` in a scenario | That it explains a failover is right, because an ejection causes failovers by design. But it counts as a pause, so from two thirds of `liveness_timeout` on it also explains a timeout of a class without a `failover_timeout` | **Done** in 6365b687: it counts as a cut between servers |
 | `scenarios/recovery.toml` | It limits all gateways for 18 of its 20 s and has no `[expect]`, so any number of failovers by overload now passes | **Done** in 6365b687: it expects `connections.failed = 0` |
-| The simulator's ejections | They are a new fault, and every check of bytes and final offsets still applies. But one ejection excuses every later failover on any node, and with accounts every close, in a run that had no such excuse before | Open: excuse only the sessions of the ejected node |
+| The simulator's ejections | They are a new fault, and every check of bytes and final offsets still applies. But one ejection excuses every later failover on any node, and with accounts every close, in a run that had no such excuse before | **Done** in "Excuse only the failovers of an ejected node, and shed load in the simulator" |
 | `test_snapshot_omits_output_that_idle_sessions_have_saved` | The limit rose from 3 MiB for a file to 12 MiB for a journal that takes 2.3. The defect's 24 MiB still fail it, but one session's 6 MiB pass | **Done** in 6365b687: 6 MiB |
 | `GroupPropertyTest` | 150 seeds instead of 300. The other 150 ran with compaction | **Done**: 300 seeds |
-| `archive_gap_test`, `archive_replay_test` | They went with the writer of segments, but the reader still infers commits in released archives. `ConversionTest` has one intact archive | Open: fixtures that 2217f52b has written |
-| `ReplayDoesNotTakeDeletedSegmentsForExpiredOnes`, for segments | `MissingChunkBeforeTheJournalIsReported` covers only chunks | Open: the same |
+| `archive_gap_test`, `archive_replay_test` | They went with the writer of segments, but the reader still infers commits in released archives. `ConversionTest` has one intact archive | **Done:** `ReleasedArchiveTest`, which found [two regressions](#released-archives) |
+| `ReplayDoesNotTakeDeletedSegmentsForExpiredOnes`, for segments | `MissingChunkBeforeTheJournalIsReported` covers only chunks | **Done:** the same |
 | `EjectionTest.TerminalsLeaveAGatewayThatCannotHandOff` | Its CPU share rose from 0.1 to 0.112 after a failure, which restored the slowdown of 29 that the harness derives from the steady CPU use. Even so, 3 of 40 seeds missed the limit, and the test runs one | **Done:** 5302b5d3 changes the product, and restores 0.1 |
 
 ## Promises of 2217f52b that were withdrawn
@@ -120,10 +120,50 @@ The changelog has a step for each.
 | `history_exchange_test`, `witness_test`, `completeness_test`, `lost_entries_test`, `undetected_loss_test`, `expired_end_test`, `expired_uncertain_end_test`, `upgraded_disk_test`, the tests of the announced last record | `LogRecordTest`, `LogRecordsTest`, `CursorAheadOfAllNodesIsNamed...` and `test_feed_is_incomplete_without_nodes_that_had_a_lower_replica_count` |
 | `OpensFormatVersion1` and `2`, `NewerFormatVersionIsRefused`, `SpareKeepsUpWithSlowSyncs` | `ConversionTest`, `LaterFormatIsRefused`, `NewFilesKeepUpWithSlowSyncs` |
 
-## Last changes, which no second reader has checked
+## Last changes
+
+The third reader, below, accepts all three by reading. The first is a larger fault for a higher threshold, so a gateway that pauses for 0.5 s is no longer promised an ejection.
 
 | Test | Change | Reason |
 |---|---|---|
 | `test_slow_gateway_is_ejected_until_an_undrain` and its control | Pauses of 1 s instead of 0.5 s; the control has 8 instead of 12 | An ejection now needs a delay of 400 ms, so the old fault was at the threshold, and took from 5 to 31 s |
 | Under the sanitizers only | 250 seeds instead of 500 for `machines`, `server` and `accounts`, and 25 for each `RandomFaultTest` | The stage's time. The release build runs all seeds |
 | `LifecycleTest`, both cases that restart a host | They also wait until each killed process has no thread left | A node without a command line still held its lock, so the next one rightly refused to start |
+
+# Messages, session ends and warm gateways
+
+A model that wrote none of these changes read the changed and deleted lines of `git diff -M 63dcdc81 main -- tests sim scenarios model loadtest/report`. It did not read added files. No existing scenario file, limit or seed was loosened.
+
+## Released archives
+
+We ran the 16 deleted cases against the libraries of 2217f52b, and saved each directory. The present reader differed in two:
+
+| Case | 2217f52b | Before the fix | Cause |
+|---|---|---|---|
+| `reference_to_lost_segment` | Entries [2, 30) | [4, 30), with the gap reported | After an unreadable extent, replay and the converter continued at its end, past the start of another disk's copy |
+| `expired_gap_without_archive` | No damage | Expired entries were damage | Every segment counted as archived if an archive was configured |
+
+Both are fixed. `other_term_after_gap` was that release's expected failure; it has the same result, and is a known issue.
+
+## Weaker
+
+| Test | What was lost | Now |
+|---|---|---|
+| The model `processes` | Its assertion of an intact copy excepts a disk that returns after its empty replacement has voted | The earlier model gave that disk a verdict which the code never gave, so the code lost nothing. The exception is needed, as its witness shows, but it lasts for the rest of such a run. A known issue |
+| `OutputBeyondTheLimit...` | 2217f52b returned 100,001 queued bytes to the application. Now it returns the rejected one, and `unsaved_size` counts the others | A withdrawn promise: the session ends at `close()`, and its connection still tries to send them. The changelog has the step. The security page still made the promise, and is corrected |
+| `handoffs.overlapped`, of which `coldwater` requires 100 | It counted a hop only in the loop iteration of the activation. It now counts until the previous handoff is confirmed | Looser than before, and equal to the definition in 2217f52b's manual; a test shows that a later hop does not count. **So 100 against an earlier 99 is no gain of the product.** The changelog says so |
+
+## Accepted
+
+| Test | Why |
+|---|---|
+| The model `log_records` | "Drained" now needs a record. With that guard removed, `log_records_drain` still passes, in 1,885,265 states, so it excludes nothing there. It matters only in the new `log_records_excuse`, and that race is a known issue |
+| The model `spans` | It allows a further step, with the same assertions |
+| `verify_move_result` | It already excused a session that ended as `kClosedByPeer`. It now sees that close in the trace of the same host and connection, before the deactivation |
+| The excuse for ejections | Stricter. It covers only the terminals, or with accounts the accounts, that had a session on that node |
+| `account_shutdown_test`, `ended_session_test`, `account_commit_test` | The handler moved to the account's owner, with the same totals. The stop of all nodes requires both ends instead of one, and the paused owner is no longer an expected failure. No drain waits for a timed-out session, whose end must still come once and on time |
+| `SessionWithAVoidTurn...` | Its terminal repeats one resume, only after `kWrongRole`, as `Connector` does. The reply is still compared |
+| `LogCopyTest` | 72 MB instead of 48 within the same 2 s |
+| `SessionReasonTest`'s expected failure | It passes with the close code in the fence, which the test supplies itself. `test_logoff_after_the_crash...` covers the real path, unchanged |
+| `EjectionTest`, `load_policy_test` | One limit fell from 5 to 4 s. The test of mutual depositions forces its ejection, with the same assertions. Every earlier row of the policy remains |
+| The simulator's reads and link socket; the setup logons | They follow the real driver and the clock. Simulated latencies and logon times before and after are not comparable |
