@@ -10,13 +10,15 @@ namespace hst::server {
 Bytes SessionFinalizer::deactivate_session(SessionHost& host, ByteView undelivered_output, SessionEnd end) {
   if (!host.session || std::exchange(host.flags.is_deactivated, true)) return {};
   const std::string& name = host.state.account;
-  if (host.account != nullptr) host.account = context_.accounts.prepare_host(name);
+  const bool is_state_valid = !host.flags.has_discarded_turn;
+  if (host.account != nullptr) host.account = is_state_valid ? context_.accounts.prepare_host(name) : nullptr;
   if (host.is_activated() && !undelivered_output.empty())
     call_handler(host, std::nullopt, [&] { runner_.return_output(host, undelivered_output); });
 
   // A session that still has its logon was never activated on any node, so the application awaits no end.
   const bool can_run = !host.state.logon && (host.is_activated() || context_.can_commit());
   Bytes final_state;
+  if (!is_state_valid) end.is_final = false;
   if (end.is_final && context_.accounts.serves_accounts()) {
     host.account = can_run ? context_.accounts.prepare_host(name) : nullptr;
     if (host.account == nullptr ||

@@ -76,6 +76,8 @@ class SessionHost {
     bool awaits_account = false;    // No handler runs until this node owns the account.
     bool is_resumable = false;
     bool is_deactivated = false;  // No further handler runs, although the connection may still send.
+    // The Session object has changes of orders that were not saved, so it must not reach the account.
+    bool has_discarded_turn = false;
   };
 
   bool is_owned() const { return phase.is_owned(); }

@@ -163,6 +163,8 @@ void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
   running_host_ = &host;
   End end = End::kStopped;
   const std::size_t output_size = host.state.output.get_size();
+  const bool was_open =
+      host.account != nullptr && host.account->get_session_stage(host.connection_id) == SessionStage::kOpen;
   try {
     if (host.account != nullptr) host.account->start_turn(host);
     if (!host.flags.awaits_account && !host.flags.is_deactivated) end = run_handlers(host, max_order_count);
@@ -172,7 +174,7 @@ void SessionRunner::run_turn(SessionHost& host, std::uint64_t max_order_count) {
     host.state.output.truncate_to(host.complete_output_size);
     host.state.is_finished = false;  // A FIN could complete the connection ahead of the close.
     request_close(host, kHandlerFailureText);
-    if (host.account != nullptr) discard_turn(host, output_size);
+    if (host.account != nullptr) discard_turn(host, output_size, was_open);
   }
   const std::size_t input_size = dispatcher_.get_handled_size();
   count_orders(host, dispatcher_.consume_messages(host));
@@ -223,7 +225,10 @@ SessionRunner::End SessionRunner::run_handlers(SessionHost& host, std::uint64_t 
 }
 
 // The account may have a part of the failed handler's changes, and is known only as it was before the turn.
-void SessionRunner::discard_turn(SessionHost& host, std::size_t output_size) {
+void SessionRunner::discard_turn(SessionHost& host, std::size_t output_size, bool was_open) {
+  host.flags.has_discarded_turn = true;
+  // Without a valid state of the session, its end runs only Account::handle_session_end().
+  if (was_open) host.account->record_only_stage(host.connection_id, SessionStage::kDeactivated);
   dispatcher_.discard_messages();
   host.state.output.truncate_to(output_size);
   context_.accounts.reload_account(host.state.account);

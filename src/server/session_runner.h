@@ -67,7 +67,7 @@ class SessionRunner {
   void run_unthrottled_turn(SessionHost& host, Duration wait_duration);
   void run_turn(SessionHost& host, std::uint64_t max_order_count);
   End run_handlers(SessionHost& host, std::uint64_t max_order_count);
-  void discard_turn(SessionHost& host, std::size_t output_size);
+  void discard_turn(SessionHost& host, std::size_t output_size, bool was_open);
   void activate_session(SessionHost& host);
   void count_orders(SessionHost& host, std::uint64_t order_count);
   void flush_output(SessionHost& host);

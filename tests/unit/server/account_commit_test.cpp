@@ -17,6 +17,18 @@ TEST_F(AccountCommitTest, ExceptionInDeactivationDiscardsItsChange) {
   expect_next_total(2);
 }
 
+// The object has counted the discarded orders, so it would undo changes that the account does not have.
+TEST_F(AccountCommitTest, SessionWithADiscardedTurnEndsWithoutItsAccount) {
+  TestTerminal& terminal = log_on(account_);
+  place_order(terminal, 1);
+  charge_ends(CloseCause::kClosedLocally);
+  terminal.write_text("order\nthrow\n");
+  run_for(1s);
+  EXPECT_THAT(get_gateway(0).probe.ends, ElementsAre(testing::Field(&SessionEnd::is_final, false)));
+  EXPECT_THAT(get_credit_account().end_causes, ElementsAre(CloseCause::kClosedLocally));
+  expect_next_total(2);
+}
+
 TEST_F(AccountCommitTest, ExceptionInOneDeactivationOfAStopKeepsTheChangesOfTheOthers) {
   for (int total = 1; total <= 4; ++total) place_order(log_on(account_), total);
   int call_count = 0;
