@@ -212,7 +212,7 @@ void AccountHost::record_only_stage(ConnectionId connection, SessionStage stage)
 void AccountHost::apply_session_end(ConnectionId connection, const SessionEnd& end) {
   if (!awaits_end(get_session_stage(connection))) return;
   set_session_stage(connection, SessionStage::kEnded);
-  if (mailbox_) mailbox_->detach_connection(connection);
+  if (mailbox_) mailbox_->end_subscription(connection, end.cause);
   mark_changed();
   account_->handle_session_end(connection, end);
 }

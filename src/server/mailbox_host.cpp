@@ -162,6 +162,16 @@ void MailboxHost::detach_connection(ConnectionId connection) {
   record_subscriber(*subscriber);
 }
 
+// The terminal of a completed stream has every sent entry, even if another node saw its last acknowledgement.
+void MailboxHost::end_subscription(ConnectionId connection, CloseCause cause) {
+  Subscribers::value_type* subscriber = find_subscription(connection);
+  if (subscriber == nullptr) return;
+  if (cause == CloseCause::kCompleted)
+    subscriber->second.acknowledged_number = subscriber->second.next_number;
+  detach_connection(connection);
+  release_acknowledged_entries();
+}
+
 void MailboxHost::queue_sessions() {
   for (SessionHost* session : context_.sessions.find_hosts(account_.get_name())) {
     if (session->is_activated() && subscriptions_.contains(session->connection_id))

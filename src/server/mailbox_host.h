@@ -37,6 +37,7 @@ class MailboxHost final : public Mailbox {
   // The terminal of `session` has the bytes before `saved_offset`.
   void acknowledge_output(const SessionHost& session, StreamOffset saved_offset);
   void detach_connection(ConnectionId connection);
+  void end_subscription(ConnectionId connection, CloseCause cause);
 
   // A checkpoint is a change to an empty mailbox.
   Bytes encode_checkpoint() const;

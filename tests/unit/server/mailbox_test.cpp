@@ -145,6 +145,24 @@ TEST_F(MailboxTest, LogonAfterALogoffContinuesAfterTheLastEntry) {
   expect_output(subscribe("trader"), "2\n3\n");
 }
 
+TEST_F(MailboxTest, StreamThatCompletesAwayFromItsAccountAcknowledgesItsEntries) {
+  TestTerminal& terminal = subscribe("trader");
+  terminal.is_reading = false;
+  terminal.write_text("append\n");
+  terminal.endpoint->finish(terminal.handle);
+  run_for(100ms);
+  log_on(account_);
+  run_for(100ms);
+  terminal.is_cut_off = true;
+  get_gateway(0).server->start_drain();
+  run_until([&] { return find_owner() != nullptr && find_owner() != &get_gateway(0); });
+  terminal.is_cut_off = false;
+  terminal.is_reading = true;
+  run_for(2s);
+  ASSERT_EQ(terminal.closed.value().cause, CloseCause::kCompleted);
+  EXPECT_EQ(get_mailbox().find_subscriber("trader")->first_unacknowledged_number, 2U);
+}
+
 TEST_F(MailboxTest, UnacknowledgedEntriesAreMarkedUnlessTheTerminalNamesItsPosition) {
   TestTerminal& first = subscribe("trader");
   append_entries(1);
