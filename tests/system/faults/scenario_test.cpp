@@ -165,6 +165,14 @@ TEST_F(FaultScenarioTest, CrashMatrix) {
        {R"(count = 3000, connect_at = ["1s")", R"(count = 3215, connect_at = ["0s")"}});
 }
 
+TEST_F(FaultScenarioTest, BookFailures) {
+  expect_reduced_pass("book_failures", {{"count = 500, order_rate = 4000", "count = 200, order_rate = 800"},
+                                        {"count = 100, order_rate = 500", "count = 50, order_rate = 200"},
+                                        {"min = 70000", "min = 15000"},
+                                        {"established = 500", "established = 200"},
+                                        {"min = 100 ", "min = 40 "}});
+}
+
 TEST_F(FaultScenarioTest, ChainedUpload) { expect_chained_pass("chained_bulk"); }
 
 TEST_F(FaultScenarioTest, ChainedDownload) { expect_chained_pass("chained_bulk_download"); }

@@ -220,6 +220,25 @@ orders.in_doubt = 0
   EXPECT_LT(host.samples.at(0).end_unix_ms, start_time * 1000);
 }
 
+TEST_F(LifecycleTest, ReportChecksBooksThatMoveBetweenHosts) {
+  prepare_hosts(R"(duration = "3s"
+gateway_count = 4
+book_count = 3
+book_node_count = 2
+node.account_state = true
+terminals = [{ name = "a", count = 20, order_rate = 400 }]
+events = [{ at = "1s", action = "drain", nodes = "gateway-0" }]
+[expect]
+history.book_orders = { min = 500 }
+history.unfilled_orders = 0
+)");
+  HostPrograms hosts;
+  start_hosts(hosts, std::time(nullptr) + 5);
+  expect_successful_exits(hosts);
+  const ProgramResult report = run_program({"report", get_path("results")});
+  EXPECT_EQ(report.exit_status, 0) << report.errors << report.output;
+}
+
 TEST_F(LifecycleTest, HostOfTheControllerResumesWithItsDrainMarks) {
   prepare_hosts(R"(duration = "10s"
 gateway_count = 4
