@@ -1,172 +1,159 @@
-// The exchange's node. It checks each order against its account's credit, and relays the engine's fills.
-#include <fmt/core.h>
+// The exchange's node. Traders and books are accounts, and orders and fills are messages between them.
 #include <hst/runtime.h>
 
-#include "fill_outbox.h"
-#include "fill_socket.h"
+#include <set>
+
+#include "books.h"
+#include "portfolio.h"
 
 namespace exchange {
 
 constexpr std::size_t kMaxLineSize = 256;
-constexpr std::size_t kMaxUnsentSize = 4096;  // The engine keeps the further fills of an offline trader.
-constexpr std::size_t kMaxUnacknowledgedSize = 16384;  // Other sessions take the further fills of a slow one.
-constexpr hst::Duration kOutboxCheckInterval = std::chrono::milliseconds{100};
-
-// The three fields are saved together, so the next owner requests exactly the fills that it lacks.
-struct Portfolio final : hst::Account {
-  explicit Portfolio(FillSocket& socket) : poller(socket) {}
-  hst::Bytes save_state() const override {
-    hst::Bytes state = hst::encode_state(used_credit, fill_count);
-    hst::StateWriter writer(state);
-    outbox.write_state(writer);
-    return state;
-  }
-  void handle_activation() override {
-    outbox.start_checks(hst::read_clock());
-    poll_fills();
-  }
-  void poll_fills() {
-    poller.set_request(get_name(), fill_count,
-                       used_credit > 0 && outbox.get_unsent_fills().size() < kMaxUnsentSize);
-  }
-
-  std::uint64_t used_credit = 0;  // The value of the open orders.
-  std::uint64_t fill_count = 0;
-  FillOutbox outbox;
-  FillPoller poller;
-};
+constexpr std::size_t kMaxSubscriberCount = 16;
 
 class TraderSession final : public hst::Session {
  public:
-  TraderSession(const hst::Endpoint& endpoint, std::uint64_t credit_limit)
-      : endpoint_(endpoint), credit_limit_(credit_limit) {}
-  hst::Bytes save_state() const override { return {}; }
+  TraderSession(const std::vector<std::string>& symbols, hst::ByteView state)
+      : symbols_(symbols), subscriber_(hst::to_text(state)) {}
+  hst::Bytes save_state() const override { return {subscriber_.begin(), subscriber_.end()}; }
 
-  // It sends nothing to the engine, which gets the order from the feed once the record is committed.
   std::size_t handle_input(hst::ByteView input) override {
-    const std::string_view text = hst::to_text(input).substr(0, kMaxLineSize);
-    const std::string_view line = text.substr(0, text.find('\n') + 1);
-    if (line.empty()) {
-      if (text.size() == kMaxLineSize)
-        close({hst::ReasonCode::kProtocolViolation, "a line exceeds 256 bytes"});
-      return 0;
+    const std::string_view line = get_first_line(input.first(std::min(input.size(), kMaxLineSize)));
+    if (line.empty() && input.size() >= kMaxLineSize)
+      close({hst::ReasonCode::kProtocolViolation, "a line exceeds 256 bytes"});
+    std::string command;
+    std::string name;
+    std::istringstream{std::string{line}} >> command >> name;
+    if (command == "subscribe" && !name.empty() && subscriber_.empty()) {
+      if (try_subscribe(name)) write("subscribed " + name + "\n");
+    } else if (command == "unsubscribe" && !name.empty() && name != subscriber_) {
+      get_account_state<Portfolio>().get_mailbox().remove_subscriber(name);
+    } else if (!command.empty() && try_subscribe("terminal")) {
+      handle_order(parse_order(line));
     }
-    const std::optional<Order> order = parse_order(line);
-    if (!order && line.find_first_not_of(" \t\r\n") != std::string_view::npos)
-      write("error: expected buy|sell ID QUANTITY PRICE\n");
-    replace_record(hst::to_bytes(order && reserve_credit(*order) ? format_order(*order) : ""));
     return line.size();
+  }
+
+  void handle_mailbox_entry(const hst::MailboxEntry& entry) override {
+    write(entry.data.first(entry.data.size() - 1));
+    write(entry.is_possible_duplicate ? " resent\n" : "\n");
+    if (is_input_finished_) request_writable();
   }
 
   void handle_end_of_input(hst::ByteView unread_input) override {
     if (!unread_input.empty()) return Session::handle_end_of_input(unread_input);
     is_input_finished_ = true;
-    request_writable();  // It has no effect if an earlier owner has finished the stream.
+    if (try_subscribe("terminal")) request_writable();
   }
 
-  void handle_activation(hst::ActivationCause) override { request_writable(); }
+  // A trader that has finished its input stays until it has the last report of its account's open orders.
   void handle_writable() override {
     auto& portfolio = get_account_state<Portfolio>();
-    FillOutbox& outbox = portfolio.outbox;
-    if (outbox.get_unacknowledged_size(get_connection_id()) < kMaxUnacknowledgedSize) send_fills(portfolio);
-    if (is_input_finished_ && portfolio.used_credit == 0 && !outbox.has_fills_for(get_connection_id()))
+    const hst::Mailbox& mailbox = portfolio.get_mailbox();
+    if (!portfolio.has_open_orders() &&
+        mailbox.find_subscriber(subscriber_).value().first_unsent_number == mailbox.get_next_number())
       finish();
-    schedule_outbox_check(outbox);
-  }
-
-  // After any other cause, the connection may continue on another node.
-  void handle_deactivation(const hst::SessionEnd& end) override {
-    const bool has_ended = end.cause == hst::CloseCause::kTimedOut ||
-                           end.cause == hst::CloseCause::kClosedByPeer ||
-                           end.cause == hst::CloseCause::kClosedLocally;
-    if (has_ended && has_account_state())
-      get_account_state<Portfolio>().outbox.requeue_fills(get_connection_id(), end.unsaved_size);
-  }
-
-  void handle_timer(std::uint64_t) override {
-    is_check_scheduled_ = false;
-    FillOutbox& outbox = get_account_state<Portfolio>().outbox;
-    // Without send capacity, written bytes may wait outside the endpoint.
-    if (get_send_capacity() > 0) outbox.remove_acknowledged_fills(endpoint_.get_info(get_id()).value());
-    outbox.requeue_abandoned_fills(get_connection_id(), get_time());
-    schedule_outbox_check(outbox);
-    request_writable();
   }
 
  private:
-  void send_fills(Portfolio& portfolio) {
-    if (write(portfolio.outbox.get_unsent_fills()) == hst::WriteStatus::kAccepted)
-      portfolio.outbox.mark_sent(get_connection_id());
-    portfolio.poll_fills();
-    schedule_outbox_check(portfolio.outbox);
+  // Does nothing if the session has subscribed.
+  bool try_subscribe(const std::string& name) {
+    if (!subscriber_.empty()) return true;
+    hst::Mailbox& mailbox = get_account_state<Portfolio>().get_mailbox();
+    if (mailbox.list_subscribers().size() < kMaxSubscriberCount) mailbox.add_subscriber(name);
+    if (subscribe(name)) subscriber_ = name;
+    if (subscriber_.empty()) close("the account has 16 other subscribers");
+    return !subscriber_.empty();
   }
 
-  void schedule_outbox_check(const FillOutbox& outbox) {
-    if (outbox.has_unacknowledged_fills() && !std::exchange(is_check_scheduled_, true))
-      set_timer(0, kOutboxCheckInterval);
-  }
-
-  bool reserve_credit(const Order& order) {
+  void handle_order(std::optional<Order> order) {
     auto& portfolio = get_account_state<Portfolio>();
-    const bool is_accepted =
-        portfolio.used_credit <= credit_limit_ && order.get_value() <= credit_limit_ - portfolio.used_credit;
-    if (is_accepted) portfolio.used_credit += order.get_value();
-    send_fills(portfolio);  // The fills that have released credit precede the reply.
-    write(fmt::format("{} {} {}\n", is_accepted ? "accepted" : "rejected", order.id,
-                      credit_limit_ - std::min(portfolio.used_credit, credit_limit_)));
-    return is_accepted;
+    if (!order) {
+      write("error: expected buy|sell ID QUANTITY PRICE [SYMBOL], or cancel ID\n");
+    } else if (order->action == Action::kCancel) {
+      if (!portfolio.try_cancel_order(order->id)) write(fmt::format("cancel_rejected {}\n", order->id));
+    } else {
+      if (order->symbol.empty()) order->symbol = symbols_.at(0);
+      const bool is_accepted = std::ranges::count(symbols_, order->symbol) > 0 &&
+                               portfolio.try_place_order(get_connection_id(), *order);
+      write(fmt::format("{} {} {}\n", is_accepted ? "accepted" : "rejected", order->id,
+                        portfolio.get_credit()));
+    }
   }
 
-  const hst::Endpoint& endpoint_;
-  const std::uint64_t credit_limit_;
-  bool is_check_scheduled_ = false;
+  const std::vector<std::string>& symbols_;
+  std::string subscriber_;
   bool is_input_finished_ = false;  // Not saved: handle_end_of_input() runs again on each owner.
 };
 
 class Gateway final : public hst::Application {
  public:
   explicit Gateway(hst::Runtime& runtime)
-      : credit_limit_(runtime.get_settings().get("credit_limit").as_integer()),
-        socket_(runtime.get_loop(),
-                runtime.get_settings().get("engine_address").parse_with(hst::resolve_address),
-                FillSocket::kGateway, [this](auto&, const FillMessage& message) { apply_fills(message); }) {}
+      : credit_limit_(runtime.get_settings().get("credit_limit").as_integer()) {
+    for (const hst::TomlValue& symbol : runtime.get_settings().get("instruments").as_list())
+      symbols_.push_back(symbol.as_string());
+    for (const hst::TomlValue& symbol : runtime.get_settings().get("external_instruments").as_list())
+      external_books_.insert(kBookPrefix + symbols_.emplace_back(symbol.as_string()));
+  }
 
   hst::ApplicationProtocol get_protocol() const override {
-    return {.name = "exchange", .state_version = 3, .has_accounts = true};
+    return {.name = "exchange", .state_version = 4, .has_accounts = true};
   }
-  bool can_restore(std::uint32_t state_version) const override {
-    return state_version == 2 || state_version == 3;
+
+  std::vector<std::string> list_permanent_accounts() const override {
+    std::vector<std::string> books = symbols_;
+    for (std::string& name : books) name.insert(0, kBookPrefix);
+    return books;
   }
-  std::unique_ptr<hst::Session> create_session(const hst::Logon&) override { return restore_session({}); }
-  std::unique_ptr<hst::Session> restore_session(const hst::SavedSession&) override {
-    return std::make_unique<TraderSession>(get_server().get_endpoint(), credit_limit_);
+
+  std::optional<hst::Reason> check_logon(const hst::Logon& logon) override {
+    if (!logon.account.starts_with(kBookPrefix) || external_books_.contains(logon.account))
+      return std::nullopt;
+    return hst::Reason{"only the book of an external instrument accepts a logon"};
   }
-  std::unique_ptr<hst::Account> create_account(const std::string&) override {
-    return std::make_unique<Portfolio>(socket_);
+
+  std::unique_ptr<hst::Session> create_session(const hst::Logon& logon) override {
+    return restore_session({.account = logon.account});
+  }
+  std::unique_ptr<hst::Session> restore_session(const hst::SavedSession& saved) override {
+    if (saved.account.starts_with(kBookPrefix)) return std::make_unique<EngineSession>();
+    return std::make_unique<TraderSession>(symbols_, saved.state);
+  }
+
+  std::unique_ptr<hst::Account> create_account(const std::string& name) override {
+    if (external_books_.contains(name)) return std::make_unique<ExternalBook>();
+    if (name.starts_with(kBookPrefix)) return std::make_unique<Book>();
+    return std::make_unique<Portfolio>(credit_limit_);
   }
   std::unique_ptr<hst::Account> restore_account(const hst::SavedAccount& saved) override {
-    auto portfolio = std::make_unique<Portfolio>(socket_);
-    hst::StateReader reader(saved.state);
-    reader.read_fields(portfolio->used_credit, portfolio->fill_count);
-    portfolio->outbox.read_state(reader);
-    return portfolio;
+    std::unique_ptr<hst::Account> account = create_account(std::string{saved.account});
+    if (auto* book = dynamic_cast<ExternalBook*>(account.get()))
+      hst::decode_state(saved.state, book->report_count);
+    if (auto* book = dynamic_cast<Book*>(account.get())) book->orders.restore_state(saved.state);
+    if (auto* portfolio = dynamic_cast<Portfolio*>(account.get())) portfolio->restore_state(saved.state);
+    return account;
+  }
+
+  // The kill switch. `hst ctl call` reports success once the change and its cancels have committed.
+  void handle_command(std::string_view request, const CommandCallback& callback) override {
+    const std::string_view command = take_field(request, ' ');
+    if (command != "kill" && command != "resume") return callback({false, "expected kill|resume ACCOUNT"});
+    hst::Account* account = get_server().find_account(request);
+    if (account == nullptr)
+      return callback({false, "this node is not the account's state_owner; see hst ctl locate"});
+    if (auto* portfolio = dynamic_cast<Portfolio*>(account)) {
+      portfolio->set_killed(command == "kill");
+    } else if (command == "kill") {
+      return callback({false, "the account is not a trader"});
+    }
+    if (command == "resume") account->end_suspension();
+    callback({});
   }
 
  private:
-  void apply_fills(const FillMessage& message) {
-    auto* portfolio = static_cast<Portfolio*>(get_server().find_account(message.account));
-    if (portfolio == nullptr || message.first_index != portfolio->fill_count) return;
-    for (const Fill& fill : message.fills) {
-      portfolio->used_credit -= std::uint64_t{fill.quantity} * fill.limit_price;
-      portfolio->outbox.add_fill(format_fill(fill));
-      ++portfolio->fill_count;
-    }
-    portfolio->poll_fills();
-    for (hst::Session* session : get_server().find_sessions(message.account)) session->request_writable();
-  }
-
   const std::uint64_t credit_limit_;
-  FillSocket socket_;
+  std::vector<std::string> symbols_;
+  std::set<std::string> external_books_;
 };
 
 }  // namespace exchange

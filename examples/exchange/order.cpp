@@ -3,6 +3,7 @@
 #include <fmt/core.h>
 
 #include <algorithm>
+#include <array>
 #include <cctype>
 #include <charconv>
 #include <sstream>
@@ -11,6 +12,7 @@ namespace exchange {
 namespace {
 
 constexpr std::string_view kByteOrderMark = "\xef\xbb\xbf";
+constexpr std::array<std::string_view, 3> kActionNames{"buy", "sell", "cancel"};
 
 template <typename Integer>
 bool read_integer(std::istream& words, Integer& value) {
@@ -28,22 +30,25 @@ std::optional<Order> parse_order(std::string_view line) {
   std::string word;
   words >> word;
   std::ranges::transform(word, word.begin(), [](unsigned char letter) { return std::tolower(letter); });
-  if (word != "buy" && word != "sell") return std::nullopt;
-  Order order{.side = word == "buy" ? Side::kBuy : Side::kSell};
-  if (!read_integer(words, order.id) || !read_integer(words, order.quantity) ||
-      !read_integer(words, order.price) || words >> word || order.get_value() == 0)
-    return std::nullopt;
-  return order;
+  const auto name = std::ranges::find(kActionNames, word);
+  Order order{.action = static_cast<Action>(name - kActionNames.begin())};
+  if (name == kActionNames.end() || !read_integer(words, order.id)) return std::nullopt;
+  if (order.action != Action::kCancel) {
+    if (!read_integer(words, order.quantity) || !read_integer(words, order.price) || order.get_value() == 0)
+      return std::nullopt;
+    words >> order.symbol;
+  }
+  return words >> word ? std::nullopt : std::optional{order};
 }
 
 std::string format_order(const Order& order) {
-  return fmt::format("{} {} {} {}\n", order.side == Side::kBuy ? "buy" : "sell", order.id, order.quantity,
-                     order.price);
+  if (order.action == Action::kCancel) return fmt::format("cancel {}\n", order.id);
+  return fmt::format("{} {} {} {} {}\n", kActionNames.at(static_cast<std::size_t>(order.action)), order.id,
+                     order.quantity, order.price, order.symbol);
 }
 
-std::string format_fill(const Fill& fill) {
-  if (fill.trade_id == 0) return fmt::format("cancelled {} {}\n", fill.order_id, fill.quantity);
-  return fmt::format("fill {} {} {} {}\n", fill.order_id, fill.quantity, fill.price, fill.trade_id);
+std::string format_cancellation(const Order& order) {
+  return fmt::format("cancelled {} {} {}\n", order.id, order.quantity, order.symbol);
 }
 
 std::string_view take_field(std::string_view& text, char delimiter) {

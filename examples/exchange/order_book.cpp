@@ -1,49 +1,61 @@
 #include "order_book.h"
 
+#include <fmt/core.h>
+#include <hst/state_codec.h>
+
 #include <algorithm>
 
 namespace exchange {
 
-std::vector<Execution> OrderBook::match_order(AcceptedOrder incoming) {
-  const bool is_buy = incoming.order.side == Side::kBuy;
-  const std::int64_t key = std::int64_t{incoming.order.price} * (is_buy ? -1 : 1);
-  Queue& opposite_queue = is_buy ? offers_ : bids_;
-  std::vector<Execution> executions;
-  while (incoming.order.quantity > 0 && !opposite_queue.empty() &&
+std::vector<Report> OrderBook::apply_order(std::string_view account, Order order) {
+  std::pair incoming{std::string{account}, order};
+  if (order.action == Action::kCancel) {
+    const auto priority = priorities_.extract({incoming.first, order.id});
+    if (!priority) return {};
+    order = get_queue(priority.mapped().first).extract(priority.mapped()).mapped().second;
+    return {{incoming.first, format_cancellation(order)}};
+  }
+  const std::int64_t key = std::int64_t{order.price} * (order.action == Action::kBuy ? -1 : 1);
+  Queue& opposite_queue = get_queue(-key);
+  std::vector<Report> reports;
+  while (incoming.second.quantity > 0 && !opposite_queue.empty() &&
          opposite_queue.begin()->first.first <= -key) {
-    AcceptedOrder& resting = opposite_queue.begin()->second;
-    const std::uint32_t quantity = std::min(resting.order.quantity, incoming.order.quantity);
+    auto& resting = opposite_queue.begin()->second;
+    const std::uint32_t quantity = std::min(resting.second.quantity, incoming.second.quantity);
     ++trade_count_;
-    for (AcceptedOrder* party : {&resting, &incoming}) {
-      party->order.quantity -= quantity;
-      executions.push_back(
-          {party->account,
-           {party->order.id, quantity, resting.order.price, trade_count_, party->order.price}});
+    for (auto* party : {&resting, &incoming}) {
+      party->second.quantity -= quantity;
+      reports.push_back({party->first, fmt::format("fill {} {} {} {} {}\n", party->second.id, quantity,
+                                                   resting.second.price, trade_count_, order.symbol)});
     }
-    if (resting.order.quantity > 0) continue;
-    resting_orders_.erase({resting.connection, opposite_queue.begin()->first});
+    if (resting.second.quantity > 0) continue;
+    priorities_.erase({resting.first, resting.second.id});
     opposite_queue.erase(opposite_queue.begin());
   }
-  if (incoming.order.quantity == 0) return executions;
+  if (incoming.second.quantity == 0) return reports;
   const Priority priority{key, ++order_count_};
-  resting_orders_.emplace(incoming.connection, priority);
-  (is_buy ? bids_ : offers_).emplace(priority, std::move(incoming));
-  return executions;
+  priorities_.emplace(std::pair{incoming.first, order.id}, priority);
+  get_queue(key).emplace(priority, std::move(incoming));
+  return reports;
 }
 
-std::vector<Execution> OrderBook::cancel_orders(hst::ConnectionId connection) {
-  std::vector<Execution> executions;
-  auto entry = resting_orders_.lower_bound({connection, {INT64_MIN, 0}});
-  for (; entry != resting_orders_.end() && entry->first == connection; entry = resting_orders_.erase(entry)) {
-    const Priority& priority = entry->second;
-    const AcceptedOrder resting =
-        std::move((priority.first < 0 ? bids_ : offers_).extract(priority).mapped());
-    executions.push_back({resting.account,
-                          {.order_id = resting.order.id,
-                           .quantity = resting.order.quantity,
-                           .limit_price = resting.order.price}});
+hst::Bytes OrderBook::save_state() const {
+  hst::Bytes state = hst::encode_state(trade_count_);
+  for (const Queue& queue : queues_) {
+    for (const auto& [priority, resting] : queue)
+      hst::StateWriter(state).write_fields(resting.first, format_order(resting.second));
   }
-  return executions;
+  return state;
+}
+
+// Resting orders do not match one another, and they are saved in the order of their priority.
+void OrderBook::restore_state(hst::ByteView state) {
+  hst::StateReader reader(state);
+  reader.read_fields(trade_count_);
+  while (!reader.is_at_end()) {
+    const auto [account, line] = reader.read_field<std::pair<std::string, std::string>>();
+    apply_order(account, parse_order(line).value());
+  }
 }
 
 }  // namespace exchange

@@ -1,34 +1,38 @@
 #pragma once
 
+#include <array>
 #include <map>
-#include <set>
 #include <vector>
 
 #include "order.h"
 
 namespace exchange {
 
-struct Execution {
+// A fill or a cancellation, as the line that `account` gets.
+struct Report {
   std::string account;
-  Fill fill;
+  std::string line;
 };
 
-// Matches by price and then by arrival, at the resting order's price.
+// Matches by price and then by arrival, at the resting order's price. The same orders give the same reports.
 class OrderBook {
  public:
-  // Returns two executions for each trade: the resting order's, and then that of `incoming`.
-  std::vector<Execution> match_order(AcceptedOrder incoming);
-  // Returns one cancellation for each resting order of `connection`.
-  std::vector<Execution> cancel_orders(hst::ConnectionId connection);
+  // A trade has two reports: the resting order's, and then that of `order`. The cancel of an order that has
+  // left the book has none.
+  std::vector<Report> apply_order(std::string_view account, Order order);
+
+  hst::Bytes save_state() const;
+  void restore_state(hst::ByteView state);
 
  private:
   // The price, negated for a buy order, and then the arrival number. So the best order is the first.
   using Priority = std::pair<std::int64_t, std::uint64_t>;
-  using Queue = std::map<Priority, AcceptedOrder>;
+  using Queue = std::map<Priority, std::pair<std::string, Order>>;
 
-  Queue bids_;
-  Queue offers_;
-  std::set<std::pair<hst::ConnectionId, Priority>> resting_orders_;
+  Queue& get_queue(std::int64_t price_key) { return queues_.at(price_key < 0 ? 0 : 1); }
+
+  std::array<Queue, 2> queues_;
+  std::map<std::pair<std::string, std::uint64_t>, Priority> priorities_;  // By account and order ID.
   std::uint64_t order_count_ = 0;
   std::uint64_t trade_count_ = 0;
 };

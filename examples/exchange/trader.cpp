@@ -32,8 +32,9 @@ void request_stop(int signal_number) {
 
 class Trader {
  public:
-  Trader(hst::EventLoop& loop, hst::Client& client, const hst::LogonOptions& options)
+  Trader(hst::EventLoop& loop, hst::Client& client, const hst::LogonOptions& options, std::string symbol)
       : loop_(loop),
+        symbol_(std::move(symbol)),
         connector_(client, options, hst::read_clock(), std::bind_front(&Trader::handle_event, this)) {}
 
   std::optional<int> get_exit_status() const { return exit_status_; }
@@ -69,8 +70,9 @@ class Trader {
       connector_.finish();
       return;
     }
-    const std::string order = fmt::format("{} {} {} {}\n", is_block_sold ? "buy" : "sell", order_count_ + 1,
-                                          is_block_sold ? kBlockQuantity : 1, kPrice);
+    const std::string order =
+        fmt::format("{} {} {} {} {}\n", is_block_sold ? "buy" : "sell", order_count_ + 1,
+                    is_block_sold ? kBlockQuantity : 1, kPrice, symbol_);
     if (connector_.get_send_capacity() >= order.size()) {  // It is zero during a failover.
       std::ignore = connector_.write(hst::to_bytes(order));
       std::cout << order << std::flush;
@@ -87,6 +89,7 @@ class Trader {
   }
 
   hst::EventLoop& loop_;
+  std::string symbol_;
   hst::Connector connector_;
   std::uint64_t order_count_ = 0;
   std::optional<int> exit_status_;
@@ -95,14 +98,14 @@ class Trader {
 }  // namespace
 
 int main(int argument_count, char** arguments) try {
-  if (argument_count < 4) {
-    std::cerr << "usage: exchange_trader AUTHORITY_FILE TOKEN_FILE ADMISSION_ADDRESS...\n";
+  if (argument_count < 5) {
+    std::cerr << "usage: exchange_trader AUTHORITY_FILE TOKEN_FILE SYMBOL ADMISSION_ADDRESS...\n";
     return 2;
   }
   hst::LogonOptions options{.failover_timeout = kFailoverTimeout};
   if (!(std::ifstream{arguments[2]} >> options.token))
     throw std::runtime_error(fmt::format("cannot read a token from {}", arguments[2]));
-  for (int index = 3; index < argument_count; ++index)
+  for (int index = 4; index < argument_count; ++index)
     options.servers.push_back({.address = hst::resolve_address(arguments[index])});
   std::signal(SIGINT, request_stop);
   std::signal(SIGTERM, request_stop);
@@ -112,7 +115,7 @@ int main(int argument_count, char** arguments) try {
                          hst::read_clock());
   hst::Client client(endpoint);
   hst::ClientDriver driver(loop, client);
-  Trader trader(loop, client, options);
+  Trader trader(loop, client, options, arguments[3]);
   while (!trader.get_exit_status() || !endpoint.is_quiescent()) loop.run_once(hst::kNever);
   return *trader.get_exit_status();
 } catch (const std::exception& error) {

@@ -18,22 +18,25 @@ Strings split_text(const std::string& text, char delimiter) {
 class HistoryChecker {
  public:
   explicit HistoryChecker(const TradingHistory& history) {
-    std::map<std::string, Strings> journaled_orders;
-    for (const std::string& line : split_text(history.journal, '\n')) {
-      if (!line.starts_with("order\t")) continue;
+    std::map<std::string, Strings> recorded_orders;
+    for (const std::string& line : split_text(history.book_records, '\n')) {
       const Strings fields = split_text(line, '\t');
-      journaled_orders[fields.at(1)].push_back(fields.at(3));
+      recorded_orders[fields.at(0)].push_back(fields.at(1));
     }
     for (const auto& [account, transcript] : history.transcripts) {
       Trader trader{.account = account, .credit = history.credit_limit};
       for (const std::string& line : split_text(transcript, '\n')) apply_line(trader, line);
       while (!trader.unanswered_orders.empty()) apply_next_order(trader);
       compare_lines("replies to " + account, trader.replies, trader.expected_replies);
-      compare_lines("journal of " + account, journaled_orders[account], trader.accepted_orders);
-      journaled_orders.erase(account);
+      compare_lines("book records of " + account, recorded_orders[account], trader.accepted_orders);
+      recorded_orders.erase(account);
       check_open_quantities(trader);
+      if (history.drop_copies.contains(account))
+        compare_lines("drop copy of " + account, split_text(history.drop_copies.at(account), '\n'),
+                      trader.fills);
     }
-    for (const auto& [account, orders] : journaled_orders) compare_lines("journal of " + account, orders, {});
+    for (const auto& [account, orders] : recorded_orders)
+      compare_lines("book records of " + account, orders, {});
     check_trades();
   }
 
@@ -53,6 +56,7 @@ class HistoryChecker {
     Strings accepted_orders;
     Strings expected_replies;
     Strings replies;
+    Strings fills;
     std::map<std::string, OpenOrder> open_orders;
   };
   // Each element is the quantity and the price of a fill.
@@ -66,6 +70,7 @@ class HistoryChecker {
     if (words.at(0) == "buy" || words[0] == "sell") {
       trader.unanswered_orders.push_back(line);
     } else if (words[0] == "fill") {
+      trader.fills.push_back(line);
       apply_fill(trader, words);
     } else {
       trader.replies.push_back(line);
@@ -97,7 +102,7 @@ class HistoryChecker {
     OpenOrder& order = trader.open_orders[words[1]];
     order.quantity -= std::stoll(words[2]);
     trader.credit += std::stoull(words[2]) * order.price;
-    Trade& trade = trades_[trade_id];
+    Trade& trade = trades_[words[4] + " of " + words.at(5)];
     (order.is_buy ? trade.buyer_fills : trade.seller_fills).push_back(words[2] + " " + words[3]);
   }
 
@@ -124,7 +129,7 @@ class HistoryChecker {
     }
   }
 
-  std::map<std::uint64_t, Trade> trades_;
+  std::map<std::string, Trade> trades_;
 };
 
 }  // namespace

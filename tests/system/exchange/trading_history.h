@@ -1,4 +1,4 @@
-// Checks what traders sent and received against the engine's journal. It shares no code with the exchange.
+// Checks what traders sent and received against the books' records. It shares no code with the exchange.
 #pragma once
 
 #include <cstdint>
@@ -11,12 +11,13 @@ namespace hst {
 struct TradingHistory {
   std::uint64_t credit_limit = 0;
   std::map<std::string, std::string> transcripts;  // By account, the lines that its one connection carried.
-  std::string journal;
+  std::map<std::string, std::string> drop_copies;  // By account, what a second subscriber received.
+  std::string book_records;  // "ACCOUNT\tORDER" for each order, in the sequence of its book.
 };
 
 // Requires one reply to each order, with the right decision and remaining credit; exactly the accepted orders
-// in the journal, in each trader's sequence; a complete fill of each; and one buyer and one seller for each
-// trade.
+// in the books, in each trader's sequence; a complete fill of each; one buyer and one seller for each trade;
+// and the same fills in each drop copy. A trader uses one instrument.
 std::vector<std::string> find_violations(const TradingHistory& history);
 
 }  // namespace hst

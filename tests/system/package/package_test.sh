@@ -62,10 +62,11 @@ check_exchange_example() {
   sed "s/127.0.0.1/127.$((($$ >> 16) + 1)).$(($$ >> 8 & 255)).$(($$ & 255))/" "$source_directory/cluster.toml" \
     >exchange/cluster.toml
   start_server hst up --directory exchange
-  start_server exchange/exchange_engine exchange/cluster.toml exchange/journal
-  printf 'buy 1 10 100\nsell 2 10 99\n' |
+  hst token --cluster exchange/cluster.toml --account book:CORE >exchange/engine.token
+  start_server exchange/exchange_engine exchange/cluster.toml exchange/engine.token CORE primary
+  printf 'buy 1 10 100 CORE\nsell 2 10 99 CORE\n' |
     timeout 60 hst connect --cluster exchange/cluster.toml --account alice >exchange/replies.txt
-  printf 'fill %d 10 100 1\n' 1 2 | diff - <(grep fill exchange/replies.txt)
+  printf 'fill %d 10 100 1 CORE\n' 1 2 | diff - <(grep fill exchange/replies.txt)
 }
 
 # check_python_example PREFIX PACKAGE_DIRECTORY
