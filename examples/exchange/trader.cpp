@@ -9,12 +9,15 @@
 #include <csignal>
 #include <fstream>
 #include <iostream>
+#include <sstream>
 
 namespace {
 
 constexpr hst::Duration kOrderInterval = std::chrono::milliseconds{10};
 constexpr hst::Duration kFailoverTimeout = std::chrono::milliseconds{500};
 constexpr unsigned kBlockQuantity = 10;
+// The exchange rejects an account's orders beyond 1,000 open ones, as after 10 s without a book.
+constexpr unsigned kMaxOpenQuantity = 1000;
 constexpr unsigned kPrice = 100;
 // timeout(1) delivers one request twice: to its child and to its process group.
 constexpr hst::Duration kMaxDuplicateSignalDelay = std::chrono::milliseconds{250};
@@ -70,13 +73,15 @@ class Trader {
       connector_.finish();
       return;
     }
-    const std::string order =
-        fmt::format("{} {} {} {} {}\n", is_block_sold ? "buy" : "sell", order_count_ + 1,
-                    is_block_sold ? kBlockQuantity : 1, kPrice, symbol_);
-    if (connector_.get_send_capacity() >= order.size()) {  // It is zero during a failover.
+    const unsigned quantity = is_block_sold ? kBlockQuantity : 1;
+    const std::string order = fmt::format("{} {} {} {} {}\n", is_block_sold ? "buy" : "sell",
+                                          order_count_ + 1, quantity, kPrice, symbol_);
+    // The send capacity is zero during a failover.
+    if (open_quantity_ < kMaxOpenQuantity && connector_.get_send_capacity() >= order.size()) {
       std::ignore = connector_.write(hst::to_bytes(order));
       std::cout << order << std::flush;
       ++order_count_;
+      open_quantity_ += quantity;
     }
     loop_.add_timer(loop_.get_time() + kOrderInterval, [this] { send_next_order(); });
   }
@@ -85,6 +90,11 @@ class Trader {
     const std::string_view input = hst::to_text(connector_.peek());
     const std::string_view lines = input.substr(0, input.rfind('\n') + 1);
     std::cout << lines << std::flush;
+    std::istringstream words{std::string{lines}};
+    for (std::string word; words >> word;) {
+      unsigned quantity = 0;
+      if (word == "fill" && words >> word >> quantity) open_quantity_ -= std::min(quantity, open_quantity_);
+    }
     connector_.consume(lines.size());
   }
 
@@ -92,6 +102,7 @@ class Trader {
   std::string symbol_;
   hst::Connector connector_;
   std::uint64_t order_count_ = 0;
+  unsigned open_quantity_ = 0;
   std::optional<int> exit_status_;
 };
 

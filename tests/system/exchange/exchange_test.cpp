@@ -90,7 +90,12 @@ class ExchangeTest : public testing::Test {
                std::istringstream{output.substr(order_index + 5)} >> order_id &&
                output.find("fill ", output.find(fmt::format("accepted {} ", order_id))) != std::string::npos;
       };
-      if (!wait_until(has_new_fill)) throw std::runtime_error(fmt::format("{} receives no fill", account));
+      if (wait_until(has_new_fill)) continue;
+      const std::string output = cluster.get_process(account).read_output();
+      throw std::runtime_error(
+          fmt::format("{} receives no fill, has {} rejected orders, and has printed ...{}", account,
+                      count_occurrences(output, "rejected"),
+                      output.substr(output.size() - std::min<std::size_t>(output.size(), 300))));
     }
   }
 
