@@ -168,6 +168,17 @@ TEST(ScenarioTest, PassesSettingsToAnotherServerProgram) {
   EXPECT_THAT(load_chain, testing::ThrowsMessage<Error>(HasSubstr("events[0].action: with node.program")));
 }
 
+TEST(ScenarioTest, BooksRequireAccountStateAndAGatewayForTerminals) {
+  const auto load_books = [](const std::string& keys) {
+    return load_text(keys + "\n" + std::string{kPreamble});
+  };
+  EXPECT_EQ(load_books("book_count = 3\nnode.account_state = true").book_count, 3);
+  EXPECT_THAT([&] { load_books("book_count = 3"); },
+              testing::ThrowsMessage<Error>(HasSubstr("requires node.account_state")));
+  EXPECT_THAT([&] { load_books("book_count = 100\nbook_node_count = 100\nnode.account_state = true"); },
+              testing::ThrowsMessage<Error>(HasSubstr("book_node_count")));
+}
+
 TEST(ScenarioTest, SortsEventsByTimeAndLabelsThem) {
   const Scenario scenario = load_with_events(R"(
       {at='2s', action='cut', from='retail', to='gateway-[0-1]', duration='1s'},
