@@ -33,9 +33,7 @@ class TraderPage:
         self.browser.find_element(By.ID, element_id).click()
 
     def expect_state(self, state: str) -> None:
-        assert wait_until(lambda: self.get_text("state") == state), self.get_text(
-            "message"
-        )
+        assert wait_until(lambda: self.get_text("state") == state), self.get_text("message")
 
     def log_on(self, token: str) -> None:
         self.browser.get(f"http://127.0.0.1:{PAGE_PORT}/examples/web/")
@@ -54,12 +52,8 @@ class TraderPage:
         def list_rows() -> list[list[str]]:
             return [row.split()[1:] for row in self.get_text("orders").splitlines()]
 
-        expected_rows = [
-            [side, "10", "100", "10", "filled"] for side in ("sell", "buy")
-        ] * self.trade_count
-        assert wait_until(
-            lambda: list_rows() == expected_rows
-        ), f"{list_rows()} {self.get_text('message')}"
+        expected_rows = [[side, "10", "100", "10", "filled"] for side in ("sell", "buy")] * self.trade_count
+        assert wait_until(lambda: list_rows() == expected_rows), f"{list_rows()} {self.get_text('message')}"
 
     def complete_trade(self) -> None:
         self.send_orders()
@@ -68,9 +62,7 @@ class TraderPage:
 
 def trade_through_faults(cluster: EdgeCluster, page: TraderPage) -> None:
     page.log_on("<b>invalid</b>")
-    assert wait_until(lambda: "code=8" in page.get_text("message")), page.get_text(
-        "message"
-    )
+    assert wait_until(lambda: "code=8" in page.get_text("message")), page.get_text("message")
     page.log_on(cluster.issue_token(ACCOUNT))
     page.expect_state("open")
     page.complete_trade()
@@ -101,32 +93,20 @@ def trade_through_faults(cluster: EdgeCluster, page: TraderPage) -> None:
 def main() -> None:
     options = ChromeOptions()
     options.accept_insecure_certs = True
-    options.arguments.extend(
-        BROWSER_OPTIONS + (["--no-sandbox"] if os.geteuid() == 0 else [])
-    )
+    options.arguments.extend(BROWSER_OPTIONS + (["--no-sandbox"] if os.geteuid() == 0 else []))
     with create_cluster() as cluster:
         cluster.node_command = ["exchange_gateway"]
-        cluster.extra_tables += '[application]\ninstruments = ["ACME"]\nexternal_instruments = []\ncredit_limit = 1000000\n'
+        cluster.extra_tables += (
+            '[application]\ninstruments = ["ACME"]\nexternal_instruments = []\ncredit_limit = 1000000\n'
+        )
         cluster.start_cluster(gateway_count=4)
         for name in EDGE_PORTS:
             cluster.start_edge(name)
         cluster.start_process(
-            sys.executable,
-            "-m",
-            "http.server",
-            "-b",
-            "127.0.0.1",
-            "-d",
-            sys.argv[1],
-            str(PAGE_PORT),
+            sys.executable, "-m", "http.server", "-b", "127.0.0.1", "-d", sys.argv[1], str(PAGE_PORT)
         )
-        require_value(
-            wait_until(lambda: fetch_page("127.0.0.1", PAGE_PORT, "/")),
-            "the page is not served",
-        )
-        service = Service(
-            require_value(shutil.which("chromedriver"), "chromedriver is not on PATH")
-        )
+        require_value(wait_until(lambda: fetch_page("127.0.0.1", PAGE_PORT, "/")), "the page is not served")
+        service = Service(require_value(shutil.which("chromedriver"), "chromedriver is not on PATH"))
         with Chrome(service=service, options=options) as browser:
             trade_through_faults(cluster, TraderPage(browser))
 
