@@ -144,6 +144,8 @@ class ExchangeTest : public testing::Test {
   void destroy_gateways_and_check_history(double loss) {
     start_trading(loss);
     for (std::size_t index = 0; index < get_kill_count(); ++index) {
+      // An account is suspended if three owners in turn fail within 3 s of their first message.
+      if (index > 0) std::this_thread::sleep_for(std::chrono::seconds{4});
       const TimePoint repair_start = read_clock();
       cluster.wait_for_replication();
       fmt::print("kill_count={} repair_wait_ms={}\n", index,
