@@ -24,14 +24,17 @@
 | 24 | 4 | 1 of 5 s | 23.9 | 65.8 | 14.9 |
 | 24 | 16 | 3 of 8 s | 20.4 to 22.9 | 48.0 to 55.3 | 16.3 to 16.4 |
 | 24 | 64 | 1 of 5 s | 27.0 | 88.6 | 16.1 |
+| 24, a later commit, 3 stolen cores | 16 | 1 of 6 s | 33.2 | 85.5 | 15.0 |
+| 24, that commit, logs in `/dev/shm` | 16 | 3 of 6 s | 5.5 to 6.5 | 12.1, 15.8, 16.2 | 17.3 to 17.7 |
 | 12 | 16 | 1 of 5 s | 19.7 | 71.8 | 11.2 |
 | 12, and 4 for the books | 16 | 1 of 5 s | 16.2 | 75.5 | 12.8 |
 
 The target of 15 ms is missed. An order has three commits in sequence and waits for its connection's earlier orders, so it sees the slowest of 16 books. With books, the loops compute for 41% of the time instead of 21%, wait for a core for 15% instead of 5%,
-and a probe's sync has a p99 of 6 ms instead of 1.7. The profile is flat, and the scenario's own code is under 1% of it. The next steps are a disk for each node, and fewer commits for each fill.
+and a probe's sync has a p99 of 6 ms instead of 1.7. The profile is flat, and the scenario's own code is under 1% of it. With the logs in memory the p99 is near the target, so the shared disk causes most of the miss.
 
 `book_loss.toml`, at 10,000 orders/s, has a p50 of 6.3 ms and a p99 of 9.4 before its fault. After the kill, the highest latency was 507 to 528 ms in three runs, with a timeout of 500 ms.
-`book_fan_in.toml` says nothing about a book on one machine: the 602 nodes saturate the disk, with a median sync of 41 ms.
+`book_fan_in.toml` has one run of each size, with 3,000 terminals. One book takes 40,000 orders/s from 24 gateways, at a p99 of 17 ms. From 100 gateways, with the logs in memory, only 31,400/s are answered, at a p99 of 4 s;
+I did not find out whether the book's node is the limit or its share of the cores. With 600, the nodes saturate the machine's disk, with a median sync of 41 ms.
 
 ## What went wrong
 
