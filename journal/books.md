@@ -38,8 +38,7 @@ I did not find out whether the book's node is the limit or its share of the core
 
 ## What went wrong
 
-- **Healthy accounts were suspended.** The exchange's test destroyed a gateway every 1 to 2 s, and in 5 of 8 runs a trader stopped getting fills. The three logs that I read had a suspension, although each owner had committed messages. The test now waits 4 s between crashes, which makes it weaker.
-  The rule cannot tell a fatal message from three unrelated crashes. Remove that wait when it can, or when a suspension holds messages instead of returning them.
+- **Healthy accounts were suspended.** The exchange's test destroyed a gateway every 1 to 2 s, and in 5 of 8 runs a trader stopped getting fills. The three logs that I read had a suspension, although each owner had committed messages. An owner counted as failed for 3 s after its first message; now it does for 200 ms. A wait of 4 s between the test's crashes hid this briefly, and is removed.
 - A returned fill has no good answer. The example sends it again, in a loop and possibly out of order.
 - On a starved machine two runs stalled. The likely cause is the example's limit of 1,000 open orders, which its trader ignored. With a trader that keeps it, ten starved runs passed.
 - Nothing tells a session that its account has handled a message, or that `get_send_capacity()` has grown. The scenario wakes its sessions through the `Server`, and both programs retry on a timer.

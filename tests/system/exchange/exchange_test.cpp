@@ -128,10 +128,10 @@ class ExchangeTest : public testing::Test {
   std::string read_book_records() { return extract_book_records(cluster.run_command({"log", "--hex"})); }
 
   // The books and the traders in turn.
-  std::string find_next_owner() {
+  std::string select_next_account() {
     const std::size_t index = fault_count_++;
-    return find_state_owner(index % 2 == 0 ? fmt::format("book:{}", kSymbols[index / 2 % std::size(kSymbols)])
-                                           : kTraders[index / 2 % std::size(kTraders)]);
+    return index % 2 == 0 ? fmt::format("book:{}", kSymbols[index / 2 % std::size(kSymbols)])
+                          : kTraders[index / 2 % std::size(kTraders)];
   }
 
   std::size_t count_resumes() {
@@ -144,14 +144,12 @@ class ExchangeTest : public testing::Test {
   void destroy_gateways_and_check_history(double loss) {
     start_trading(loss);
     for (std::size_t index = 0; index < get_kill_count(); ++index) {
-      // An account is suspended if three owners in turn fail within 3 s of their first message.
-      if (index > 0) std::this_thread::sleep_for(std::chrono::seconds{4});
       const TimePoint repair_start = read_clock();
       cluster.wait_for_replication();
       fmt::print("kill_count={} repair_wait_ms={}\n", index,
                  (read_clock() - repair_start) / std::chrono::milliseconds{1});
       std::fflush(stdout);
-      const std::string owner = find_next_owner();
+      const std::string owner = find_state_owner(select_next_account());
       cluster.destroy_node(owner);
       // Every other gateway returns at once, so that its empty disk is present during the failover.
       if (index % 2 == 0) wait_for_new_fills();
@@ -419,8 +417,10 @@ TEST_F(ExchangeTest, IncompleteOrOversizedLineFailsTheConnection) {
 TEST_F(ExchangeTest, EachFillArrivesOnceThroughDrainsAndRollingRestartAtThirtyPercentLoss) {
   start_trading(0.3);
   for (std::size_t index = 0; index < 2 * std::size(kSymbols); ++index) {
-    const std::string owner = find_next_owner();
+    const std::string account = select_next_account();
+    const std::string owner = find_state_owner(account);
     cluster.run_command({"ctl", "drain", owner});
+    EXPECT_NE(find_state_owner(account), owner);
     wait_for_new_fills();
     cluster.run_command({"ctl", "undrain", owner});
   }
