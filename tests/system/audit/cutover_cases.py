@@ -11,21 +11,33 @@ from .relay import CLIENTS
 
 PREPARE_DELAY_S = 0.2  # For the second client to probe the target too.
 CLIENT_DELAY_S = 0.05
+COMMIT_DELAY_S = 0.1  # A source also sends no provisional STATE while an earlier batch is overdue.
 VOTE_DELAY_S = 0.3  # It includes the delay of the trace file.
+BYTE_INTERVAL_S = 0.02  # A source sends no provisional STATE after 100 ms without input before its OFFER.
+MIN_LAST_WRITE_SIZE = 100
 
 
 def count_transitions(group: LaggingGroup, node: str, state: str) -> int:
     return (group.cluster.directory / f"{node}.trace").read_text().count(f'"to":"{state}"')
 
 
+async def write_single_bytes(group: LaggingGroup) -> None:
+    while group.written_size < COMMITTED_SIZE - MIN_LAST_WRITE_SIZE:
+        group.write_input(group.written_size + 1)
+        await asyncio.sleep(BYTE_INTERVAL_S)
+
+
 async def prepare_moves(group: LaggingGroup, target: str) -> asyncio.Task[None]:
     """The relay holds the target's answers to the clients' probes, so that they do not send READY."""
     relay = group.relay
     relay.held_links[target, CLIENTS] = []
+    writer = asyncio.create_task(write_single_bytes(group))
     moves = asyncio.create_task(group.move_clients(target))
     while not relay.held_links[target, CLIENTS]:
         await asyncio.sleep(0.01)
     await asyncio.sleep(PREPARE_DELAY_S)
+    writer.cancel()
+    await asyncio.sleep(COMMIT_DELAY_S)
     return moves
 
 
