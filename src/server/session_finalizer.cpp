@@ -25,6 +25,9 @@ Bytes SessionFinalizer::deactivate_session(SessionHost& host, ByteView undeliver
         host.account->get_session_stage(host.connection_id) != SessionStage::kOpen) {
       if (!host.state.logon) final_state = record_final_state(host);
       end = {.cause = CloseCause::kFenced, .unsaved_size = end.unsaved_size};
+    } else if (!host.flags.is_resumable) {
+      // If the account has been taken from this node, its new owner repeats the handlers on this state.
+      record_final_state(host);
     }
   }
   if (end.is_final && can_run) {

@@ -29,6 +29,24 @@ TEST_F(AccountCommitTest, SessionWithADiscardedTurnEndsWithoutItsAccount) {
   expect_next_total(2);
 }
 
+TEST_F(AccountCommitTest, VoidFinalDeactivationOfASessionThatCannotResumeRunsAgain) {
+  connect_options_ = {};
+  set_final_callback([](std::uint64_t& spent) { spent += 1000; });
+  TestTerminal& terminal = log_on(account_);
+  place_order(terminal, 1);
+  run_for(100ms);
+  get_gateway(0).only_reachable_address = terminal.address;
+  terminal.endpoint->abort(terminal.handle);
+  run_until([&] { return !get_gateway(0).probe.ends.empty(); });
+  get_gateway(0).is_cut_off = true;
+  place_order(log_on(account_), 2);
+  get_gateway(0).is_cut_off = false;
+  get_gateway(0).only_reachable_address.reset();
+  run_for(5s);
+  EXPECT_THAT(get_credit_account().end_causes, ElementsAre(CloseCause::kClosedByPeer));
+  EXPECT_EQ(get_credit_account().spent, 1002U);
+}
+
 TEST_F(AccountCommitTest, ExceptionInOneDeactivationOfAStopKeepsTheChangesOfTheOthers) {
   for (int total = 1; total <= 4; ++total) place_order(log_on(account_), total);
   int call_count = 0;
