@@ -143,7 +143,7 @@ class ExchangeTest : public testing::Test {
 
   void destroy_gateways_and_check_history(double loss) {
     start_trading(loss);
-    for (std::size_t index = 0; index < get_kill_count(); ++index) {
+    for (std::size_t index = 0; index < 2 * get_kill_count(); ++index) {
       const TimePoint repair_start = read_clock();
       cluster.wait_for_replication();
       fmt::print("kill_count={} repair_wait_ms={}\n", index,
@@ -151,8 +151,8 @@ class ExchangeTest : public testing::Test {
       std::fflush(stdout);
       const std::string owner = find_state_owner(select_next_account());
       cluster.destroy_node(owner);
-      // Every other gateway returns at once, so that its empty disk is present during the failover.
-      if (index % 2 == 0) wait_for_new_fills();
+      // Every other pair of gateways returns at once, so that an empty disk is present during the failover.
+      if (index / 2 % 2 == 0) wait_for_new_fills();
       cluster.start_nodes({config.get_node(owner)});
       wait_for_new_fills();
     }
