@@ -16,6 +16,7 @@ Each file records one decision: the problem, the options with their measurements
 | [baseline](baseline.md) | Baseline |
 | [benchmark-review](benchmark-review.md) | Fairness review of the benchmarks |
 | [best-tcp-peers](best-tcp-peers.md) | Comparing with the best TCP design |
+| [books](books.md) | Books in scenarios, and the exchange on messages |
 | [bridge-delivery](bridge-delivery.md) | Every byte through the TCP bridge |
 | [checkpoint-model](checkpoint-model.md) | Rolling checkpoints, model-checked |
 | [chunks-and-feed](chunks-and-feed.md) | Chunks, and the feed on the controller's records |

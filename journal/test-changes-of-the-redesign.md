@@ -122,7 +122,7 @@ The changelog has a step for each.
 
 ## Last changes
 
-The third reader, below, accepts all three by reading. The first is a larger fault for a higher threshold, so a gateway that pauses for 0.5 s is no longer promised an ejection.
+The third reader, below, accepts all three. The control is long enough: with ejections on, 8 pauses caused one in 3 of 3 runs. The first is a larger fault for a higher threshold, so a gateway that pauses for 0.5 s is no longer promised an ejection.
 
 | Test | Change | Reason |
 |---|---|---|
@@ -132,7 +132,7 @@ The third reader, below, accepts all three by reading. The first is a larger fau
 
 # Messages, session ends and warm gateways
 
-A model that wrote none of these changes read the changed and deleted lines of `git diff -M 63dcdc81 main -- tests sim scenarios model loadtest/report`. It did not read added files. No existing scenario file, limit or seed was loosened.
+A model that wrote none of these changes read the changed and deleted lines of `git diff -M 63dcdc81 main -- tests sim scenarios model loadtest/report`. It did not read added files. No scenario file of 63dcdc81 changed.
 
 ## Released archives
 
@@ -152,6 +152,9 @@ Both are fixed. `other_term_after_gap` was that release's expected failure; it h
 | The model `processes` | Its assertion of an intact copy excepts a disk that returns after its empty replacement has voted | The earlier model gave that disk a verdict which the code never gave, so the code lost nothing. The exception is needed, as its witness shows, but it lasts for the rest of such a run. A known issue |
 | `OutputBeyondTheLimit...` | 2217f52b returned 100,001 queued bytes to the application. Now it returns the rejected one, and `unsaved_size` counts the others | A withdrawn promise: the session ends at `close()`, and its connection still tries to send them. The changelog has the step. The security page still made the promise, and is corrected |
 | `handoffs.overlapped`, of which `coldwater` requires 100 | It counted a hop only in the loop iteration of the activation. It now counts until the previous handoff is confirmed | Looser than before, and equal to the definition in 2217f52b's manual; a test shows that a later hop does not count. **So 100 against an earlier 99 is no gain of the product.** The changelog says so |
+| `EachOrderAndFillSurvivesDestroyedGateways`, both variants | Books' owners took two of the three crashes. A wait of 4 s between them was added after a failure, and removed when the product was fixed | Restored: three crashes for each kind, with both orders of the restart. 10 of 10 runs pass |
+| `FillOutboxTest.ReadsStateVersionTwo` | The exchange example no longer reads the account state that it wrote at 2217f52b | **A withdrawn promise.** The changelog requires a new directory |
+| `book_failures`, which is new | Its undrain was removed after it had cancelled a slow drain, so no book returns there | Not restored. The exchange's drain test undrains books' owners at 30% loss |
 
 ## Accepted
 
@@ -167,3 +170,5 @@ Both are fixed. `other_term_after_gap` was that release's expected failure; it h
 | `SessionReasonTest`'s expected failure | It passes with the close code in the fence, which the test supplies itself. `test_logoff_after_the_crash...` covers the real path, unchanged |
 | `EjectionTest`, `load_policy_test` | One limit fell from 5 to 4 s. The test of mutual depositions forces its ejection, with the same assertions. Every earlier row of the policy remains |
 | The simulator's reads and link socket; the setup logons | They follow the real driver and the clock. Simulated latencies and logon times before and after are not comparable |
+| The exchange's other tests | Those of its journal and outbox went with that code; `MailboxTest` and `MailboxFaultTest` cover the delivery. The history also checks drop copies and a live consumer |
+| The audit's cutover cases | They write until the OFFER, to reach the provisional STATE that their faults need. The assertions are the same |
