@@ -15,6 +15,12 @@ constexpr Duration kMinPersistentDelay = std::chrono::milliseconds{400};
 // Without a newer report, a gateway is idle or has stopped. The failover handles the latter.
 constexpr Duration kReportLifetime = std::chrono::seconds{3};
 constexpr Duration kRecentReportWindow = std::chrono::seconds{2};
+// A running gateway samples its delay every 200 ms, so a step of this size follows a pause or a cut.
+constexpr Duration kMinOutageDelay = std::chrono::milliseconds{400};
+// With distant members, the backlog of an outage spans several reports before it shrinks.
+constexpr Duration kOutageBacklogDuration = std::chrono::seconds{1};
+// More frequent outages are those of a slow machine.
+constexpr Duration kMinOutageInterval = std::chrono::seconds{10};
 constexpr double kMaxNormalRateRatio = 2;
 constexpr Duration kMaxMarkDuration = std::chrono::hours{1};
 
@@ -43,8 +49,11 @@ void GatewayHistory::add_report(const NodeLoad& new_load, TimePoint now) {
   if (is_slow && slow_report_count++ == 0) first_slow_time = now;
   if (new_load.order_delay < kMinWarmDelay || !is_current) first_shed_time = kNever;
   if (new_load.handoff_count != load.handoff_count) handoff_time = now;
-  recent_reports.push_back({now, new_load.order_delay});
-  while (recent_reports.front().time <= now - kRecentReportWindow) recent_reports.pop_front();
+  const bool follows_outage = report_time != TimePoint::min() && load.order_delay < kSlowOrderDelay &&
+                              std::max(new_load.order_delay, new_load.queue_delay) >= kMinOutageDelay;
+  if (follows_outage && outage_time <= now - kMinOutageInterval) outage_time = now;
+  if (outage_time <= now - kOutageBacklogDuration) recent_reports.push_back({now, new_load.order_delay});
+  std::erase_if(recent_reports, [&](const Report& each) { return each.time <= now - kRecentReportWindow; });
   previous_queue_delay = load.queue_delay;
   load = new_load;
   report_time = now;

@@ -40,7 +40,9 @@ struct GatewayHistory {
   NodeLoad load;
   Duration previous_queue_delay{};
   TimePoint report_time = TimePoint::min();
-  std::deque<Report> recent_reports;  // Of the last 2 s, since the last ShedLoad. Oldest first.
+  // Of the last 2 s, since the last ShedLoad, except for the backlog of an outage. Oldest first.
+  std::deque<Report> recent_reports;
+  TimePoint outage_time = TimePoint::min();  // Of the first report that was omitted as such a backlog.
   // Of the latest reports, if all of them are slow and none has less than 3/4 of an earlier one's delay.
   Duration max_slow_delay{};
   TimePoint first_slow_time = kNever;

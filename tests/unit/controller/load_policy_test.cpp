@@ -98,6 +98,31 @@ TEST(MovePlannerTest, MarksOnlyAGatewayWhoseDelayIsHighAgainstItsPeers) {
   }
 }
 
+TEST(MovePlannerTest, BacklogOfAnOutageCausesAMarkOnlyIfItPersistsOrRecurs) {
+  struct TestCase {
+    const char* name;
+    Duration backlog_duration;
+    Duration outage_interval;
+    bool is_mark_expected;
+  };
+  const TestCase test_cases[] = {
+      {"rare outages", 1s, 20s, false},
+      {"frequent outages", 1s, 5s, true},
+      {"a persistent backlog", 1400ms, 20s, true},
+  };
+  for (const TestCase& test_case : test_cases) {
+    SCOPED_TRACE(test_case.name);
+    Gateways gateways(4);
+    for (int count = 0; count < 3; ++count) {
+      gateways.set_delay("0", 0s);
+      gateways.run_for(test_case.outage_interval);
+      gateways.set_delay("0", 1500ms);
+      gateways.run_for(test_case.backlog_duration);
+    }
+    EXPECT_EQ(gateways.warm_marks.size(), test_case.is_mark_expected ? 1U : 0U);
+  }
+}
+
 TEST(MovePlannerTest, RequestExcludesTheGatewaysWithoutRoomAndEndsWithTheDelay) {
   Gateways gateways(5);
   gateways.set_delay("0", 200ms);
@@ -238,7 +263,7 @@ TEST(EjectionPolicyTest, RepeatedEjectionLastsTwiceAsLong) {
   EXPECT_THAT(gateways.run_for(2h), ElementsAre("-0"));
 
   gateways.set_delay("0", 1s);
-  EXPECT_THAT(gateways.run_for(121s), ElementsAre("+0", "-0"));
+  EXPECT_THAT(gateways.run_for(122s), ElementsAre("+0", "-0"));
 }
 
 TEST(EjectionPolicyTest, EjectionEndsWhenNoOtherGatewayServes) {
