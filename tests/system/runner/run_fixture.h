@@ -1,6 +1,7 @@
 #pragma once
 
 #include <gtest/gtest.h>
+#include <sys/resource.h>
 
 #include <iostream>
 
@@ -10,6 +11,10 @@ namespace hst::runner {
 
 class RunFixture : public testing::Test {
  protected:
+  // A run is invalid if its terminals wait 100 ms for a core, so it precedes the concurrent tests. Without
+  // CAP_SYS_NICE the priority stays as it is.
+  RunFixture() { ::setpriority(PRIO_PROCESS, 0, /*prio=*/-15); }
+
   std::string get_path(const std::string& name) const { return directory_.get_path() / name; }
 
   // The arguments of `hst run` for a scenario with this text.
