@@ -11,6 +11,8 @@ constexpr std::uint64_t kMaxIntervalExcess = std::uint64_t{240} << 20;
 constexpr Duration kIntervalPerRow = std::chrono::microseconds{8};
 // A part grows with the entries of its interval, which would lengthen the next interval without a limit.
 constexpr Duration kMaxPartInterval = std::chrono::milliseconds{4};
+// After a sync of 1 s, the next part is as large as with the default cache.
+constexpr std::uint64_t kCacheSizePerMillisecond = 1 << 10;
 
 }  // namespace
 
@@ -47,12 +49,19 @@ void CheckpointWriter::run_update(OwnershipTable& table, Replica& replica, Repli
     is_requested_ = false;
     pass_.emplace(table);
     storage_.begin_pass(log);
+    next_part_time_ = schedule_.get_time();
   } else if (!queue_.is_durable(part_submission_) || !schedule_.poll_deadline(next_part_time_)) {
     return;
   }
   const std::int64_t earlier_row_count = pass_->get_row_count();
   // A member that waits for its pass acknowledges nothing, so no commit of this log is delayed by the size.
-  const ByteView part = pass_->take_part(get_part_size(cache_size_) * (writer.needs_pass() ? 4 : 1));
+  // It does not vote either, so slow syncs must not multiply with the many parts of a small cache.
+  const auto sync_delay =
+      std::chrono::ceil<std::chrono::milliseconds>(schedule_.get_time() - next_part_time_);
+  const auto delay_size = static_cast<std::uint64_t>(sync_delay.count()) * kCacheSizePerMillisecond;
+  const ByteView part =
+      pass_->take_part(writer.needs_pass() ? 4 * get_part_size(std::max(cache_size_, delay_size))
+                                           : get_part_size(cache_size_));
   storage_.append_pass_part(log, part);
   part_submission_ = queue_.add_change(part.size());
   const std::int64_t row_count = writer.needs_pass() ? 0 : pass_->get_row_count() - earlier_row_count;
