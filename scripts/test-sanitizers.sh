@@ -49,7 +49,7 @@ run_sweep() { nice -n 19 build/asan/hst_sim --suite "$1" --seeds "1-$2" --jobs "
 run_sweeps() {
   for suite in transport calls replication; do run_sweep "$suite" 500; done
   for suite in machines server accounts; do run_sweep "$suite" 250; done
-  for suite in controller edges spans; do run_sweep "$suite" 100; done
+  for suite in controller edges messages spans; do run_sweep "$suite" 100; done
 }
 
 job_ids=()
