@@ -172,3 +172,5 @@ Both are fixed. `other_term_after_gap` was that release's expected failure; it h
 | The simulator's reads and link socket; the setup logons | They follow the real driver and the clock. Simulated latencies and logon times before and after are not comparable |
 | The exchange's other tests | Those of its journal and outbox went with that code; `MailboxTest` and `MailboxFaultTest` cover the delivery. The history also checks drop copies and a live consumer |
 | The audit's cutover cases | They write until the OFFER, to reach the provisional STATE that their faults need. The assertions are the same |
+| `RepeatedEjectionLastsTwiceAsLong` | 122 s instead of 121, because the policy now ignores the first second after a step of the delay. A doubled ejection would still fail it. That rule can delay a real ejection by 1 s; `EjectionTest` passes unchanged |
+| `RunFixture` | Scenarios run at nice -15, so other tests take less of their CPU time. No limit, fault or seed changed |
