@@ -826,3 +826,416 @@ On 250 contended machines, do moves off warm gateways replace the ejections, so 
 ## Question after run 6
 
 Do fewer warm moves, the logons' change of admission node and the earlier resumes bring the p99 handoff duration, the logons and the failovers within their limits, without and with account state?
+
+## Runs 6 to 8, with warm gateways
+
+**No order was lost or duplicated and every drain met its 10 s, but no run met all 17 expectations.** These are all the runs. Run 6 had its own cluster, and runs 7 and 8 shared one, in that order.
+The clusters cost 189 and 298 core-hours. No old version ran on them, and their machines differ more than these commits do, so the columns do not compare the code. The machine faults took effect up to 7 s late.
+
+| | Run 6 | Run 7 | Run 8 |
+|---|---|---|---|
+| Commit | f3a657a9 | 239f9cd1 | 239f9cd1 |
+| Account state | Yes | No | Yes |
+| Expectations met | 14 | 13 | 14 |
+| Control: plain UDP round trip, p50 / p99, ms | 4.7 / 64 | 10.3 / 114 | 8.7 / 70 |
+| Drain | 20,715 in 8.7 s | 21,075 in 7.5 s | 20,359 in 7.6 s |
+| p99 handoff duration (limit 2 s) | **3.05** | **2.35** | 1.45 |
+| p99 handoff delay (target 0.25 s) | **1.20** | **1.22** | **0.53** |
+| In the drain: p99 handoff delay, and that of other orders, s | 1.23, 2.01 | 1.17, 1.54 | 0.67, 0.77 |
+| In the rebalance, the same | 0.29, 0.26 | 0.67, 0.91 | 0.14, 0.13 |
+| p99 failover delay (limit 1 s) | **1.80** | **1.99** | **1.29** |
+| Logons: median and last machine (limit 15 s) | 17.9, **18.1** | 11.8, **21.8** | 34.4, **34.5** |
+| p99 duration of handoffs from admission nodes (limit 2 s) | 1.60 | 1.12 | **2.01** |
+| Ejections; connections that failed without a fault | 0; 0 | 0; 0 | 2; **56** |
+| Under-replicated logs at the end | 0 | **12** | 0 |
+| Overlapping chains, [counted anew](heavy-loss-recovery.md#overlapping-chains) | 100 | 100 | 100 |
+
+Run 6 showed that warm gateways moved batches of 64 mostly idle accounts, whose handoffs queued behind each other and timed out. [That](slow-gateways.md), the [logons](logon-rate.md), a [slow repetition of RESUME](mass-failover.md)
+and a [collapsed window](heavy-loss-recovery.md#a-busy-connection-that-falls-behind) were changed before run 7.
+
+### What stands in the way
+
+- **A handoff adds little to what a slow machine already costs.** In each rebalance and drain, the p99 handoff delay was at most 1.12 times that of the other orders. The target of 250 ms is below the other orders' p99 in every drain.
+- **Run 7 had two terminal machines that could not meet the limits by themselves.** With 64 and 66% steal, their plain UDP round trips took 208 and 273 ms at p50, and 1.8 and 2.7 s at p99. They had 2.2% of the terminals, and were the last two to log on.
+  A handoff takes three or more client round trips, so they probably decide its p99. The report does not split durations by the terminal's machine, so that is not proven.
+- **With account state, one slow server delays the logons of every terminal machine.** In run 8 all of them ended within 0.2 s of each other, with idle cores and a p99 of 25 s for a logon; without account state the median machine took 11.8 s.
+  Server 84 then had a plain UDP round trip of 1.8 s at p50, at 53% steal and about one order per second. We did not establish what saturated it, or why the other gateways' logons waited. The account's search and claim are the first suspects.
+- **The 56 failures of run 8** were on two gateways of that machine, during the logons. The controller ejected them for order delays of 1.7 and 2.3 s. Two resumed, 54 logged on again, and all had exact final offsets.
+- **Single busy accounts still fall far behind:** 0.1% of the orders waited 7 to 17 s through most of the first 85 s of run 7, when two terminal machines were that slow. In run 8 the p99.9 was 0.8 s.
+- **The 12 under-replicated logs of run 7** were not examined. Its destroyed machine stopped up to 7 s late, and the drain's log copies took 65 s.
+
+## Where the time went in run 6
+
+```
+Phase (s)                                           counted  limit   half    90%   last  how the limit is counted
+-42.0 s: logons                                 90 machines   4.70  17.86  17.97  18.09  400000 TLS handshakes of 0.47 ms / 40 admission nodes
+60.0 s: move gateway-[0-599]                   596 gateways  10.19  10.18  10.93  13.11  the schedule of 10 s + 3 client round trips of 64.7 ms
+75.5 s: drain gateway-[0-30]                    31 gateways   0.42   6.95   8.14   8.70  6.1 client round trips of 69 ms at 30% loss
+87.5 s: move gateway-40                          1 gateways   1.19  15.67  15.67  15.67  the schedule of 1 s + 3 client round trips of 64.5 ms
+88.0 s: failover gateway-40                 356 connections   0.69   1.35   3.37   6.02  the failover_timeout of 0.5 s + 3 client round trips of 64.5 ms
+100.8 s: failover gateway-380 and 3 more  2,915 connections   0.69   1.50   3.48   6.86  the failover_timeout of 0.5 s + 3 client round trips of 64.6 ms
+107.1 s: failover gateway-555 and 3 more  2,946 connections   0.69   1.98   3.65   6.96  the failover_timeout of 0.5 s + 3 client round trips of 64.8 ms
+112.5 s: move bulk                             169 gateways   0.39   0.27   0.55   1.48  2 hops x 3 client round trips of 64.8 ms
+122.9 s: failover gateway-570 and 3 more  2,991 connections   0.69   1.98   3.97   7.02  the failover_timeout of 0.5 s + 3 client round trips of 64.5 ms
+138.1 s: failover gateway-105 and 3 more  2,878 connections   0.69   1.72   3.76   6.49  the failover_timeout of 0.5 s + 3 client round trips of 64.3 ms
+
+The last ones                             machine      s   work  loop running  loop waiting  steal  idle  round trip p50 / p99  sync p50 / p99  why
+-42.0 s: logons
+  node228                                     228  18.09  4,444           19%            7%     8%   55%         3.49 / 131.07     0.93 / 4.91  round trip p99 131.1 ms (median 23.1)
+  node237                                     237  17.99  4,444           14%            3%     0%   71%          1.45 / 13.43     0.58 / 1.97  no outlier: waiting for others
+  node165                                     165  17.99  4,448           16%            4%     2%   66%          1.74 / 11.73     0.74 / 2.35  no outlier: waiting for others
+  node209                                     209  17.99  4,444           15%            3%     2%   67%          1.75 / 14.29     0.67 / 2.25  no outlier: waiting for others
+  node248                                     248  17.99  4,444           19%            7%     2%   60%         3.18 / 100.14     0.82 / 2.46  round trip p99 100.1 ms (median 23.1)
+60.0 s: move gateway-[0-599]
+  gateway-143                                  23  13.11     81           30%           24%     4%   40%          2.98 / 12.19     0.69 / 4.29  no outlier: waiting for others
+  gateway-362                                  82  12.22     84           29%           31%     4%   33%          7.01 / 68.68     0.86 / 3.79  round trip p99 68.7 ms (median 31.3)
+  gateway-552                                 112  12.04     85           29%           26%     0%   39%          2.88 / 18.09     0.63 / 1.88  no outlier: waiting for others
+  gateway-207                                  87  11.91     86           22%           31%    37%   21%        23.59 / 153.09    4.78 / 74.93  steal 37% (median 4%); round trip p50 23.6 ms (median 4.
+  gateway-585                                 145  11.72     84           26%           26%     1%   37%          3.65 / 17.43     0.61 / 2.25  its host failed during the run
+75.5 s: drain gateway-[0-30]
+  gateway-30                                   70   8.70    656           28%           31%     4%   32%          7.70 / 33.55     0.84 / 4.07  no outlier: waiting for others
+  gateway-11                                   51   8.53    641           27%           32%    12%   31%          9.44 / 40.11     1.23 / 6.47  no outlier: waiting for others
+  gateway-6                                    46   8.30    698           28%           31%     4%   28%          9.11 / 83.89     0.93 / 9.79  no outlier: waiting for others
+  gateway-19                                   59   8.14    695           25%           24%     1%   37%          5.83 / 34.60     0.54 / 2.14  no outlier: waiting for others
+87.5 s: move gateway-40
+  gateway-40                                   80  15.67    447            4%            1%    26%   36%          5.31 / 24.12    1.83 / 12.32  fault: pause gateway-40; steal 26% (median 4%)
+88.0 s: failover gateway-40
+  gateway-40                                   80   6.02    356            2%            1%    19%   40%          4.39 / 38.01     1.61 / 7.83  fault: pause gateway-40; steal 19% (median 4%)
+100.8 s: failover gateway-380 and 3 more
+  gateway-220                                   -   6.86    724             -             -      -     -                     -               -  its host failed during the run
+107.1 s: failover gateway-555 and 3 more
+  gateway-235                                 115   6.96    721           21%           17%     2%   44%          3.33 / 24.25     0.59 / 3.08  its host failed during the run
+112.5 s: move bulk
+  gateway-262                                 142   1.48      1           26%           41%    15%   26%          8.65 / 31.21     3.36 / 6.89  steal 15% (median 4%)
+  gateway-535                                  95   1.42      1           25%           29%     8%   33%          5.18 / 17.21     0.81 / 3.45  no outlier: waiting for others
+  gateway-285                                   5   0.82      1           34%           22%     4%   40%          3.54 / 11.77     0.70 / 1.73  no outlier: waiting for others
+  gateway-422                                 142   0.80      1           30%           37%    16%   26%          8.98 / 31.21     5.54 / 6.89  steal 16% (median 4%)
+  gateway-393                                 113   0.76      1           28%           20%     0%   41%           2.11 / 9.78     0.47 / 0.60  no outlier: waiting for others
+122.9 s: failover gateway-570 and 3 more
+  gateway-410                                 130   7.02    712            8%            2%     0%   88%           3.24 / 8.56     0.51 / 1.21  its host failed during the run
+138.1 s: failover gateway-105 and 3 more
+  gateway-425                                 145   6.49    686           28%           14%     4%   48%          2.65 / 28.05     0.63 / 4.21  its host failed during the run
+
+Single requests (ms, p50 / p99)                 own delay  handoff duration    other orders  order limit  UDP round trip  lost probes    4 KiB sync
+-42.0 s: logons                            299.89 / 7,281                 -               -         5.57    2.42 / 79.17            0  0.72 / 17.04
+0.0 s: before the first event                           -                 -  17.83 / 142.61         9.96    4.52 / 63.70            6  0.91 / 20.84
+60.0 s: move gateway-[0-599]               19.66 / 289.41   189.79 / 721.42  18.87 / 260.05        10.18    4.65 / 70.25           12  0.88 / 22.54
+75.5 s: drain gateway-[0-30]                61.08 / 1,233    308.28 / 1,904   44.04 / 2,013        18.87   8.98 / 117.44           36  0.91 / 22.81
+87.5 s: move gateway-40                     41.68 / 1,007   205.52 / 15,368  17.83 / 167.77         9.79    4.46 / 56.36            8  0.88 / 17.43
+88.0 s: failover gateway-40                436.21 / 1,602                 -  17.83 / 201.33         9.80    4.46 / 56.10            4  0.88 / 15.79
+100.8 s: failover gateway-380 and 3 more   505.41 / 1,091                 -  18.87 / 142.61        10.00    4.55 / 62.13           66  0.89 / 18.87
+107.1 s: failover gateway-555 and 3 more   696.25 / 2,055                 -  18.87 / 134.22        10.39    4.75 / 61.08          265  0.89 / 19.66
+112.5 s: move bulk                          64.23 / 5,704   175.11 / 692.06  18.87 / 150.99        10.52    4.82 / 61.60           86  0.89 / 23.33
+122.9 s: failover gateway-570 and 3 more   599.79 / 1,678                 -  17.83 / 100.66         9.86    4.49 / 52.43          325  0.88 / 20.58
+138.1 s: failover gateway-105 and 3 more  545.26 / 973.08                 -  17.83 / 121.63         9.38    4.26 / 52.69          476  0.86 / 19.27
+
+Handoffs of each phase        requested  committed  aborted  refused  unresolved  overlapped
+60.0 s: move gateway-[0-599]     49,562     49,562        0        0           0          17
+75.5 s: drain gateway-[0-30]     20,715     20,715        0        0           0           0
+87.5 s: move gateway-40             447        191      254        0           2           0
+112.5 s: move bulk                  200        200        0        0           0         100
+
+Event loops up to the 90%                        of  computing  system calls  waiting for a core  asleep  log and other threads
+-42.0 s: logons                               nodes        24%           14%                 23%     39%                    28%
+0.0 s: before the first event                 nodes        15%           10%                 23%     52%                     3%
+60.0 s: move gateway-[0-599]                  nodes        17%           10%                 26%     47%                     3%
+75.5 s: drain gateway-[0-30]                  nodes        18%            9%                 28%     45%                     2%
+87.5 s: move gateway-40                       nodes         3%            1%                  1%     95%                     0%
+88.0 s: failover gateway-40                   nodes        15%           10%                 23%     52%                     2%
+100.8 s: failover gateway-380 and 3 more      nodes        16%           10%                 23%     52%                     2%
+107.1 s: failover gateway-555 and 3 more      nodes        16%           10%                 24%     51%                     3%
+112.5 s: move bulk                            nodes        17%           10%                 25%     47%                     3%
+122.9 s: failover gateway-570 and 3 more      nodes        16%           10%                 23%     51%                     3%
+138.1 s: failover gateway-105 and 3 more      nodes        15%           10%                 23%     52%                     2%
+-42.0 s: logons                           terminals        12%            5%                  7%     75%                     0%
+0.0 s: before the first event             terminals        14%           12%                 31%     43%                     0%
+60.0 s: move gateway-[0-599]              terminals        14%           12%                 32%     42%                     0%
+75.5 s: drain gateway-[0-30]              terminals        17%           15%                 34%     34%                     0%
+87.5 s: move gateway-40                   terminals        14%           12%                 32%     41%                     0%
+88.0 s: failover gateway-40               terminals        14%           12%                 32%     41%                     0%
+100.8 s: failover gateway-380 and 3 more  terminals        14%           12%                 32%     41%                     0%
+107.1 s: failover gateway-555 and 3 more  terminals        14%           12%                 32%     41%                     0%
+112.5 s: move bulk                        terminals        14%           12%                 32%     42%                     0%
+122.9 s: failover gateway-570 and 3 more  terminals        14%           12%                 31%     42%                     0%
+138.1 s: failover gateway-105 and 3 more  terminals        14%           12%                 33%     41%                     0%
+
+Cores of a machine up to the 90%               role  total  nodes  proxies  terminals  kernel and others  steal  idle
+-42.0 s: logons                             servers   6.01   0.88     0.32       0.00               1.12   0.60  3.09
+0.0 s: before the first event               servers   5.98   1.06     0.44       0.00               1.72   0.56  2.20
+60.0 s: move gateway-[0-599]                servers   5.98   1.16     0.45       0.00               1.75   0.49  2.13
+75.5 s: drain gateway-[0-30]                servers   5.97   1.27     0.56       0.00               1.85   0.44  1.86
+87.5 s: move gateway-40                     servers   5.98   1.06     0.45       0.00               1.73   0.50  2.24
+88.0 s: failover gateway-40                 servers   5.98   1.07     0.45       0.00               1.74   0.49  2.22
+100.8 s: failover gateway-380 and 3 more    servers   5.98   1.07     0.45       0.00               1.72   0.52  2.22
+107.1 s: failover gateway-555 and 3 more    servers   5.98   1.09     0.46       0.00               1.73   0.52  2.18
+112.5 s: move bulk                          servers   5.99   1.09     0.46       0.00               1.69   0.55  2.19
+122.9 s: failover gateway-570 and 3 more    servers   5.98   1.10     0.44       0.00               1.71   0.52  2.22
+138.1 s: failover gateway-105 and 3 more    servers   5.99   1.06     0.44       0.00               1.78   0.48  2.22
+-42.0 s: logons                           terminals   3.98   0.00     0.00       0.71               0.68   0.24  2.35
+0.0 s: before the first event             terminals   3.93   0.00     0.00       1.03               1.31   0.32  1.27
+60.0 s: move gateway-[0-599]              terminals   3.93   0.00     0.00       1.05               1.32   0.33  1.24
+75.5 s: drain gateway-[0-30]              terminals   3.96   0.00     0.00       1.28               1.28   0.40  1.00
+87.5 s: move gateway-40                   terminals   3.93   0.00     0.00       1.07               1.33   0.30  1.23
+88.0 s: failover gateway-40               terminals   3.93   0.00     0.00       1.07               1.33   0.29  1.24
+100.8 s: failover gateway-380 and 3 more  terminals   3.93   0.00     0.00       1.07               1.33   0.32  1.22
+107.1 s: failover gateway-555 and 3 more  terminals   3.93   0.00     0.00       1.07               1.32   0.32  1.22
+112.5 s: move bulk                        terminals   3.94   0.00     0.00       1.05               1.27   0.38  1.24
+122.9 s: failover gateway-570 and 3 more  terminals   3.93   0.00     0.00       1.05               1.33   0.30  1.25
+138.1 s: failover gateway-105 and 3 more  terminals   3.94   0.00     0.00       1.04               1.38   0.32  1.20
+```
+
+## Where the time went in run 7
+
+```
+Phase (s)                                           counted  limit   half    90%   last  how the limit is counted
+-32.0 s: logons                                 90 machines   4.70  11.79  11.90  21.79  400000 TLS handshakes of 0.47 ms / 40 admission nodes
+60.0 s: move gateway-[0-599]                   596 gateways  10.21  10.24  11.09  13.55  the schedule of 10 s + 3 client round trips of 70.4 ms
+75.5 s: drain gateway-[0-30]                    31 gateways   0.47   7.00   7.25   7.50  6.1 client round trips of 77.2 ms at 30% loss
+87.0 s: failover gateway-40                 491 connections   0.71   2.23   4.29   7.49  the failover_timeout of 0.5 s + 3 client round trips of 69.7 ms
+87.5 s: move gateway-40                          1 gateways   1.21  15.57  15.57  15.57  the schedule of 1 s + 3 client round trips of 69.6 ms
+99.9 s: failover gateway-540 and 3 more   2,945 connections   0.71   3.62   4.86   9.14  the failover_timeout of 0.5 s + 3 client round trips of 70 ms
+107.0 s: failover gateway-75 and 3 more   2,250 connections   0.71   2.14   3.57   6.91  the failover_timeout of 0.5 s + 3 client round trips of 69.8 ms
+112.5 s: move bulk                             170 gateways   0.42   0.29   0.45   1.43  2 hops x 3 client round trips of 69.2 ms
+118.3 s: failover gateway-570               772 connections   0.71   7.47   8.96  12.27  the failover_timeout of 0.5 s + 3 client round trips of 69.6 ms
+121.4 s: failover gateway-250 and 2 more  2,257 connections   0.71   4.21   5.67   9.66  the failover_timeout of 0.5 s + 3 client round trips of 69.9 ms
+137.7 s: failover gateway-585 and 3 more  2,883 connections   0.71   1.38   2.79   6.48  the failover_timeout of 0.5 s + 3 client round trips of 69.2 ms
+
+The last ones                             machine      s   work  loop running  loop waiting  steal  idle  round trip p50 / p99  sync p50 / p99  why
+-32.0 s: logons
+  node230                                     230  21.79  4,444           23%           33%    70%   10%        72.35 / 278.92  15.20 / 146.65  steal 70% (median 4%); round trip p50 72.4 ms (median 2.
+  node199                                     199  16.06  4,444           22%           21%    47%   25%        38.01 / 671.09   2.52 / 270.88  steal 47% (median 5%); round trip p50 38.0 ms (median 2.
+  node194                                     194  12.92  4,444           23%           25%    54%   19%        32.77 / 165.68    7.44 / 80.43  steal 54% (median 5%); round trip p50 32.8 ms (median 2.
+  node192                                     192  12.70  4,444           25%           26%    53%   18%        29.49 / 169.87    6.42 / 43.16  steal 53% (median 5%); round trip p50 29.5 ms (median 2.
+  node232                                     232  12.19  4,444           24%           25%    47%   21%        21.50 / 126.88    4.55 / 56.96  steal 47% (median 5%); round trip p50 21.5 ms (median 2.
+60.0 s: move gateway-[0-599]
+  gateway-430                                 150  13.55     81           24%           25%     0%   39%          5.01 / 28.31     0.61 / 1.59  no outlier: waiting for others
+  gateway-110                                 150  12.87     87           26%           25%     0%   39%          5.01 / 28.31     0.61 / 1.59  no outlier: waiting for others
+  gateway-486                                  46  12.03     86           25%           36%    23%   24%         14.55 / 68.16    3.60 / 21.70  steal 23% (median 4%); sync p99 21.7 ms (median 6.0)
+  gateway-354                                  74  11.98     85           25%           35%    12%   30%         12.39 / 63.44    1.65 / 10.11  no outlier: waiting for others
+  gateway-508                                  68  11.97     83           23%           24%     0%   40%          7.50 / 55.31     0.70 / 4.04  no outlier: waiting for others
+75.5 s: drain gateway-[0-30]
+  gateway-7                                    47   7.50    711           29%           22%     0%   38%         10.03 / 53.74     0.75 / 5.96  no outlier: waiting for others
+  gateway-0                                    40   7.31    664           26%           33%    10%   30%         13.43 / 49.28     2.01 / 8.86  no outlier: waiting for others
+  gateway-25                                   65   7.28    681           27%           27%     1%   34%         13.43 / 41.94    0.88 / 32.12  sync p99 32.1 ms (median 6.9)
+  gateway-18                                   58   7.25    658           26%           32%    29%   24%        22.94 / 116.85    2.93 / 82.81  steal 29% (median 7%); sync p99 82.8 ms (median 6.9)
+87.0 s: failover gateway-40
+  gateway-40                                   80   7.49    491            6%            4%     1%   46%          5.54 / 24.90     0.75 / 2.59  fault: pause gateway-40
+87.5 s: move gateway-40
+  gateway-40                                   80  15.57    491            3%            2%     1%   45%          5.24 / 22.68     0.77 / 2.87  fault: pause gateway-40
+99.9 s: failover gateway-540 and 3 more
+  gateway-60                                    -   9.14    770             -             -      -     -                     -               -  its host failed during the run
+107.0 s: failover gateway-75 and 3 more
+  gateway-555                                 115   6.91    582           13%           19%    47%   22%        16.32 / 164.44    4.85 / 30.73  its host failed during the run; steal 47% (median 3%); r
+112.5 s: move bulk
+  gateway-450                                  10   1.43      2           30%           30%     3%   36%          5.77 / 30.35     0.62 / 2.06  more work (median 1)
+  gateway-40                                   80   1.31      1           18%           23%     1%   38%          6.13 / 23.40     0.79 / 1.22  no outlier: waiting for others
+  gateway-459                                  19   0.94      1           29%           16%     0%   43%          4.98 / 41.52     0.59 / 0.75  no outlier: waiting for others
+  gateway-262                                 142   0.81      1           22%           28%     1%   33%          9.18 / 15.57     1.79 / 3.47  no outlier: waiting for others
+  gateway-458                                  18   0.74      1           33%           34%    13%   31%          7.96 / 17.92     1.11 / 3.61  steal 13% (median 3%)
+118.3 s: failover gateway-570
+  gateway-570                                 130  12.27    772           14%           13%     0%   67%          5.11 / 20.19     0.77 / 2.84  its host failed during the run
+121.4 s: failover gateway-250 and 2 more
+  gateway-250                                 130   9.66    738           11%            8%     0%   78%          4.92 / 19.64     0.74 / 2.84  its host failed during the run
+137.7 s: failover gateway-585 and 3 more
+  gateway-105                                 145   6.48    763           20%            4%     0%   61%          4.08 / 21.50     0.52 / 3.39  its host failed during the run
+
+Single requests (ms, p50 / p99)                own delay  handoff duration    other orders  order limit  UDP round trip  lost probes    4 KiB sync
+-32.0 s: logons                           316.67 / 2,466                 -               -         5.18    2.21 / 77.07            0  0.76 / 19.92
+0.0 s: before the first event                          -                 -   35.65 / 1,040        22.65  10.75 / 128.45          160  1.16 / 26.61
+60.0 s: move gateway-[0-599]              35.39 / 666.89    238.03 / 1,619  33.55 / 905.97        21.91  10.42 / 108.00           20  1.06 / 22.15
+75.5 s: drain gateway-[0-30]               87.03 / 1,166    387.97 / 2,198   83.89 / 1,544        35.45  17.17 / 149.95           18  1.11 / 24.25
+87.0 s: failover gateway-40               518.00 / 2,634                 -  31.46 / 536.87        20.41   9.70 / 100.14           15  1.01 / 20.45
+87.5 s: move gateway-40                    53.74 / 1,053   240.12 / 15,368  31.46 / 671.09        20.15   9.57 / 102.24           43  1.01 / 20.19
+99.9 s: failover gateway-540 and 3 more   662.70 / 2,030                 -  32.51 / 486.54        20.93   9.96 / 108.53          112  1.01 / 19.27
+107.0 s: failover gateway-75 and 3 more   629.15 / 2,072                 -  31.46 / 301.99        20.67   9.83 / 102.24          293  1.01 / 23.33
+112.5 s: move bulk                         63.18 / 2,500   193.99 / 734.00  29.36 / 150.99        19.36    9.18 / 77.59          113  1.01 / 18.48
+118.3 s: failover gateway-570             809.50 / 4,597                 -  31.46 / 905.97        20.13    9.57 / 82.31          522  1.00 / 21.50
+121.4 s: failover gateway-250 and 2 more  583.01 / 3,053                 -  32.51 / 671.09        20.78    9.90 / 84.41          461  0.99 / 22.28
+137.7 s: failover gateway-585 and 3 more  557.84 / 1,275                 -  30.41 / 268.44        19.45    9.24 / 85.46          380  0.97 / 15.47
+
+Handoffs of each phase        requested  committed  aborted  refused  unresolved  overlapped
+60.0 s: move gateway-[0-599]     49,651     49,651        0        0           0          27
+75.5 s: drain gateway-[0-30]     21,063     21,063        0        0           0           0
+87.5 s: move gateway-40             491        261      226        0           4           0
+112.5 s: move bulk                  199        199        0        0           0         100
+
+Event loops up to the 90%                        of  computing  system calls  waiting for a core  asleep  log and other threads
+-32.0 s: logons                               nodes        33%           17%                 25%     25%                    46%
+0.0 s: before the first event                 nodes        14%           11%                 26%     49%                     3%
+60.0 s: move gateway-[0-599]                  nodes        15%           11%                 27%     47%                     3%
+75.5 s: drain gateway-[0-30]                  nodes        18%           10%                 31%     41%                     2%
+87.0 s: failover gateway-40                   nodes        14%           10%                 24%     51%                     3%
+87.5 s: move gateway-40                       nodes         2%            1%                  2%     96%                     0%
+99.9 s: failover gateway-540 and 3 more       nodes        14%           10%                 24%     52%                     2%
+107.0 s: failover gateway-75 and 3 more       nodes        14%           10%                 24%     52%                     3%
+112.5 s: move bulk                            nodes        16%           11%                 26%     47%                     3%
+118.3 s: failover gateway-570                 nodes        14%           10%                 23%     52%                     2%
+121.4 s: failover gateway-250 and 2 more      nodes        14%           10%                 24%     52%                     2%
+137.7 s: failover gateway-585 and 3 more      nodes        14%           10%                 23%     53%                     3%
+-32.0 s: logons                           terminals        17%            7%                 14%     62%                     0%
+0.0 s: before the first event             terminals        15%           14%                 30%     40%                     0%
+60.0 s: move gateway-[0-599]              terminals        15%           15%                 29%     41%                     0%
+75.5 s: drain gateway-[0-30]              terminals        18%           16%                 34%     32%                     0%
+87.0 s: failover gateway-40               terminals        15%           14%                 29%     41%                     0%
+87.5 s: move gateway-40                   terminals        16%           15%                 29%     41%                     0%
+99.9 s: failover gateway-540 and 3 more   terminals        16%           15%                 29%     41%                     0%
+107.0 s: failover gateway-75 and 3 more   terminals        16%           15%                 29%     41%                     0%
+112.5 s: move bulk                        terminals        15%           14%                 28%     42%                     0%
+118.3 s: failover gateway-570             terminals        15%           15%                 29%     41%                     0%
+121.4 s: failover gateway-250 and 2 more  terminals        16%           15%                 29%     40%                     0%
+137.7 s: failover gateway-585 and 3 more  terminals        16%           15%                 29%     41%                     0%
+
+Cores of a machine up to the 90%               role  total  nodes  proxies  terminals  kernel and others  steal  idle
+-32.0 s: logons                             servers   6.00   0.82     0.39       0.00               1.05   0.57  3.17
+0.0 s: before the first event               servers   5.98   1.07     0.50       0.00               1.74   0.57  2.10
+60.0 s: move gateway-[0-599]                servers   5.98   1.12     0.50       0.00               1.75   0.48  2.13
+75.5 s: drain gateway-[0-30]                servers   5.97   1.31     0.60       0.00               1.76   0.46  1.83
+87.0 s: failover gateway-40                 servers   5.98   1.05     0.50       0.00               1.74   0.51  2.18
+87.5 s: move gateway-40                     servers   5.98   1.04     0.50       0.00               1.76   0.47  2.21
+99.9 s: failover gateway-540 and 3 more     servers   5.98   1.03     0.50       0.00               1.77   0.45  2.22
+107.0 s: failover gateway-75 and 3 more     servers   5.97   1.05     0.51       0.00               1.76   0.47  2.18
+112.5 s: move bulk                          servers   5.98   1.04     0.51       0.00               1.78   0.46  2.19
+118.3 s: failover gateway-570               servers   5.98   1.04     0.50       0.00               1.76   0.44  2.23
+121.4 s: failover gateway-250 and 2 more    servers   5.97   1.05     0.51       0.00               1.76   0.43  2.22
+137.7 s: failover gateway-585 and 3 more    servers   5.98   1.05     0.50       0.00               1.78   0.37  2.28
+-32.0 s: logons                           terminals   3.97   0.00     0.00       0.96               0.80   0.38  1.83
+0.0 s: before the first event             terminals   3.95   0.00     0.00       1.19               1.02   0.46  1.28
+60.0 s: move gateway-[0-599]              terminals   3.95   0.00     0.00       1.20               1.04   0.37  1.34
+75.5 s: drain gateway-[0-30]              terminals   3.97   0.00     0.00       1.38               1.15   0.54  0.90
+87.0 s: failover gateway-40               terminals   3.95   0.00     0.00       1.20               1.05   0.32  1.38
+87.5 s: move gateway-40                   terminals   3.95   0.00     0.00       1.20               1.05   0.32  1.38
+99.9 s: failover gateway-540 and 3 more   terminals   3.96   0.00     0.00       1.21               1.05   0.32  1.38
+107.0 s: failover gateway-75 and 3 more   terminals   3.95   0.00     0.00       1.21               1.04   0.33  1.37
+112.5 s: move bulk                        terminals   3.96   0.00     0.00       1.18               1.03   0.31  1.43
+118.3 s: failover gateway-570             terminals   3.95   0.00     0.00       1.20               1.05   0.32  1.38
+121.4 s: failover gateway-250 and 2 more  terminals   3.96   0.00     0.00       1.22               1.06   0.32  1.36
+137.7 s: failover gateway-585 and 3 more  terminals   3.96   0.00     0.00       1.22               1.06   0.28  1.39
+```
+
+## Where the time went in run 8
+
+```
+Phase (s)                                           counted  limit   half    90%   last  how the limit is counted
+-36.0 s: logons                                 90 machines   4.70  34.35  34.47  34.53  400000 TLS handshakes of 0.47 ms / 40 admission nodes
+-35.9 s: failover gateway-204 and 1 more      2 connections   0.70   9.75  10.46  10.46  the failover_timeout of 0.5 s + 3 client round trips of 66.1 ms
+60.0 s: move gateway-[0-599]                   594 gateways  10.21  10.18  10.27  10.75  the schedule of 10 s + 3 client round trips of 68.6 ms
+75.5 s: drain gateway-[0-30]                    31 gateways   0.47   6.36   7.20   7.55  6.1 client round trips of 76.2 ms at 30% loss
+87.5 s: move gateway-40                          1 gateways   1.20  15.77  15.77  15.77  the schedule of 1 s + 3 client round trips of 68 ms
+88.0 s: failover gateway-40                 493 connections   0.70   1.29   3.33   6.44  the failover_timeout of 0.5 s + 3 client round trips of 68.3 ms
+100.5 s: failover gateway-380 and 3 more  2,863 connections   0.70   1.50   3.51   6.53  the failover_timeout of 0.5 s + 3 client round trips of 67.8 ms
+104.6 s: failover gateway-555 and 3 more  2,271 connections   0.70   1.57   3.51   7.06  the failover_timeout of 0.5 s + 3 client round trips of 67.9 ms
+112.5 s: move bulk                             168 gateways   0.41   0.28   0.40   1.42  2 hops x 3 client round trips of 68 ms
+120.9 s: failover gateway-250 and 3 more  2,953 connections   0.70   1.74   3.77   6.71  the failover_timeout of 0.5 s + 3 client round trips of 67.8 ms
+134.5 s: failover gateway-105 and 3 more  2,870 connections   0.70   1.59   3.53   7.04  the failover_timeout of 0.5 s + 3 client round trips of 67.5 ms
+
+The last ones                             machine      s   work  loop running  loop waiting  steal  idle  round trip p50 / p99  sync p50 / p99  why
+-36.0 s: logons
+  node211                                     211  34.53  4,444           14%           11%    29%   43%          5.87 / 41.68    1.78 / 18.22  steal 29% (median 5%); sync p99 18.2 ms (median 5.0)
+  node203                                     203  34.50  4,444           14%            7%     4%   67%         6.36 / 392.17     0.82 / 4.18  round trip p99 392.2 ms (median 57.1)
+  node189                                     189  34.49  4,444           14%            9%    14%   56%          4.36 / 37.49     1.12 / 6.00  steal 14% (median 5%)
+  node245                                     245  34.49  4,444           13%            6%     4%   67%          3.88 / 36.96     0.79 / 4.36  no outlier: waiting for others
+  node237                                     237  34.49  4,444           14%            7%     1%   69%          3.10 / 29.36     0.84 / 2.47  no outlier: waiting for others
+-35.9 s: failover gateway-204 and 1 more
+  gateway-204                                  84  10.46      1           41%           34%    53%    8%         1,820 / 4,429   8.09 / 100.95  steal 53% (median 6%); cores 92% busy; round trip p50 18
+60.0 s: move gateway-[0-599]
+  gateway-494                                  54  10.75     83           27%           34%    15%   29%         13.63 / 65.54    1.51 / 11.69  steal 15% (median 3%)
+  gateway-34                                   74  10.66     80           30%           36%     7%   32%         10.81 / 41.94     1.29 / 6.37  no outlier: waiting for others
+  gateway-536                                  96  10.62     83           29%           26%     1%   38%          6.52 / 35.39     0.71 / 2.21  no outlier: waiting for others
+  gateway-426                                 146  10.62     82           28%           23%     0%   32%          5.51 / 22.54     0.76 / 1.79  no outlier: waiting for others
+  gateway-321                                  41  10.60     86           27%           35%    15%   29%         14.42 / 71.83    1.72 / 15.51  steal 15% (median 3%); round trip p99 71.8 ms (median 32
+75.5 s: drain gateway-[0-30]
+  gateway-20                                   60   7.55    668           34%           27%     0%   32%         13.76 / 49.55     0.82 / 4.43  no outlier: waiting for others
+  gateway-5                                    45   7.40    671           34%           34%     4%   27%         17.04 / 73.92     1.11 / 6.50  no outlier: waiting for others
+  gateway-17                                   57   7.31    721           35%           25%     0%   35%          9.63 / 44.04     0.76 / 4.21  no outlier: waiting for others
+  gateway-7                                    47   7.20    716           35%           28%     0%   36%         12.78 / 53.22     0.76 / 3.35  no outlier: waiting for others
+87.5 s: move gateway-40
+  gateway-40                                   80  15.77    623            5%            2%     4%   38%          5.60 / 34.60     0.97 / 8.51  fault: pause gateway-40
+88.0 s: failover gateway-40
+  gateway-40                                   80   6.44    493            3%            1%     1%   40%          4.72 / 41.42     0.94 / 8.51  fault: pause gateway-40
+100.5 s: failover gateway-380 and 3 more
+  gateway-220                                   -   6.53    746             -             -      -     -                     -               -  its host failed during the run
+104.6 s: failover gateway-555 and 3 more
+  gateway-555                                 115   7.06    586           18%           10%     0%   51%          3.46 / 11.40     0.66 / 3.50  its host failed during the run
+112.5 s: move bulk
+  gateway-450                                  10   1.42      2           28%           26%     1%   40%          3.93 / 15.05     0.60 / 1.16  more work (median 1)
+  gateway-40                                   80   1.32      1           22%           28%     5%   33%          7.24 / 34.28     1.25 / 4.05  no outlier: waiting for others
+  gateway-406                                 126   0.95      1           27%           32%     4%   33%         12.65 / 28.12     1.31 / 5.07  no outlier: waiting for others
+  gateway-517                                  77   0.72      1           33%           31%     2%   32%          9.76 / 23.48     1.13 / 3.16  no outlier: waiting for others
+  gateway-422                                 142   0.70      1           29%           36%    14%   28%         11.80 / 37.71     2.42 / 6.45  steal 14% (median 2%)
+120.9 s: failover gateway-250 and 3 more
+  gateway-250                                 130   6.71    734            9%            3%     0%   87%          4.65 / 12.64     0.77 / 8.20  its host failed during the run
+134.5 s: failover gateway-105 and 3 more
+  gateway-425                                 145   7.04    698           26%            7%     0%   53%          3.70 / 73.40     0.70 / 6.45  its host failed during the run; round trip p99 73.4 ms (
+
+Single requests (ms, p50 / p99)                 own delay  handoff duration    other orders  order limit  UDP round trip  lost probes    4 KiB sync
+-36.0 s: logons                           394.26 / 25,501                 -               -        12.07   5.60 / 234.88        1,463  0.86 / 17.56
+-35.9 s: failover gateway-204 and 1 more   9,798 / 10,494                 -               -        13.29   6.13 / 130.55        1,387  1.03 / 18.48
+0.0 s: before the first event                           -                 -  30.41 / 192.94        19.69    9.31 / 76.55           35  1.07 / 17.04
+60.0 s: move gateway-[0-599]               30.41 / 136.31   222.30 / 476.05  29.36 / 125.83        18.16    8.59 / 47.71            5  0.99 / 11.21
+75.5 s: drain gateway-[0-30]               82.31 / 666.89    387.97 / 1,627  71.30 / 771.75        33.39   16.19 / 89.65            4  1.02 / 14.88
+87.5 s: move gateway-40                    55.05 / 905.97   308.28 / 15,502  28.31 / 104.86        16.96    8.00 / 58.98            4  0.97 / 11.80
+88.0 s: failover gateway-40               629.15 / 968.88                 -   29.36 / 96.47        17.49    8.26 / 57.41            2  0.98 / 12.98
+100.5 s: failover gateway-380 and 3 more   534.77 / 1,149                 -   28.31 / 96.47        16.54    7.80 / 59.51           58  0.95 / 10.09
+104.6 s: failover gateway-555 and 3 more   591.40 / 1,686                 -   28.31 / 88.08        16.74    7.90 / 54.53          250   0.94 / 9.24
+112.5 s: move bulk                         41.16 / 115.87   187.70 / 708.84   28.31 / 79.69        17.04    8.03 / 40.89           64  0.99 / 10.55
+120.9 s: failover gateway-250 and 3 more   562.04 / 1,107                 -  27.26 / 130.02        16.49    7.77 / 64.75          321  0.96 / 15.47
+134.5 s: failover gateway-105 and 3 more   616.56 / 1,036                 -  27.26 / 121.63        15.88    7.47 / 81.26          478  0.94 / 14.81
+
+Handoffs of each phase        requested  committed  aborted  refused  unresolved  overlapped
+60.0 s: move gateway-[0-599]     49,341     49,341        0        0           0          12
+75.5 s: drain gateway-[0-30]     20,359     20,359        0        0           0           0
+87.5 s: move gateway-40             623        224      390        0           9           0
+112.5 s: move bulk                  200        200        0        0           0         100
+
+Event loops up to the 90%                        of  computing  system calls  waiting for a core  asleep  log and other threads
+-36.0 s: logons                               nodes        18%           10%                 17%     55%                    17%
+-35.9 s: failover gateway-204 and 1 more      nodes        14%           10%                 20%     57%                     3%
+0.0 s: before the first event                 nodes        15%           10%                 26%     48%                     2%
+60.0 s: move gateway-[0-599]                  nodes        18%           11%                 28%     44%                     3%
+75.5 s: drain gateway-[0-30]                  nodes        22%           11%                 30%     37%                     2%
+87.5 s: move gateway-40                       nodes         4%            1%                  2%     92%                     1%
+88.0 s: failover gateway-40                   nodes        16%           10%                 25%     49%                     3%
+100.5 s: failover gateway-380 and 3 more      nodes        16%           10%                 25%     49%                     3%
+104.6 s: failover gateway-555 and 3 more      nodes        16%           10%                 25%     49%                     3%
+112.5 s: move bulk                            nodes        17%           11%                 27%     45%                     3%
+120.9 s: failover gateway-250 and 3 more      nodes        16%           10%                 25%     50%                     3%
+134.5 s: failover gateway-105 and 3 more      nodes        16%           10%                 25%     49%                     3%
+-36.0 s: logons                           terminals         8%            5%                  7%     80%                     0%
+-35.9 s: failover gateway-204 and 1 more  terminals        18%            8%                 18%     57%                     0%
+0.0 s: before the first event             terminals        15%           14%                 28%     43%                     0%
+60.0 s: move gateway-[0-599]              terminals        15%           14%                 28%     43%                     0%
+75.5 s: drain gateway-[0-30]              terminals        18%           17%                 33%     32%                     0%
+87.5 s: move gateway-40                   terminals        15%           14%                 28%     43%                     0%
+88.0 s: failover gateway-40               terminals        15%           14%                 28%     43%                     0%
+100.5 s: failover gateway-380 and 3 more  terminals        15%           14%                 28%     42%                     0%
+104.6 s: failover gateway-555 and 3 more  terminals        15%           14%                 27%     43%                     0%
+112.5 s: move bulk                        terminals        15%           14%                 28%     42%                     0%
+120.9 s: failover gateway-250 and 3 more  terminals        15%           14%                 28%     43%                     0%
+134.5 s: failover gateway-105 and 3 more  terminals        15%           14%                 29%     42%                     0%
+
+Cores of a machine up to the 90%               role  total  nodes  proxies  terminals  kernel and others  steal  idle
+-36.0 s: logons                             servers   5.99   0.98     0.34       0.00               1.31   0.58  2.78
+-35.9 s: failover gateway-204 and 1 more    servers   6.00   1.23     0.35       0.00               1.40   0.63  2.37
+0.0 s: before the first event               servers   5.98   1.09     0.49       0.00               1.78   0.48  2.15
+60.0 s: move gateway-[0-599]                servers   5.98   1.19     0.49       0.00               1.83   0.34  2.13
+75.5 s: drain gateway-[0-30]                servers   5.97   1.39     0.61       0.00               1.83   0.31  1.82
+87.5 s: move gateway-40                     servers   5.98   1.10     0.49       0.00               1.83   0.33  2.22
+88.0 s: failover gateway-40                 servers   5.98   1.11     0.50       0.00               1.82   0.35  2.20
+100.5 s: failover gateway-380 and 3 more    servers   5.98   1.10     0.49       0.00               1.83   0.32  2.23
+104.6 s: failover gateway-555 and 3 more    servers   5.97   1.11     0.50       0.00               1.84   0.31  2.22
+112.5 s: move bulk                          servers   5.97   1.12     0.50       0.00               1.84   0.31  2.20
+120.9 s: failover gateway-250 and 3 more    servers   5.98   1.11     0.49       0.00               1.82   0.32  2.24
+134.5 s: failover gateway-105 and 3 more    servers   5.98   1.10     0.48       0.00               1.90   0.31  2.20
+-36.0 s: logons                           terminals   4.01   0.00     0.00       0.52               0.58   0.30  2.60
+-35.9 s: failover gateway-204 and 1 more  terminals   3.97   0.00     0.00       1.03               0.95   0.38  1.62
+0.0 s: before the first event             terminals   3.94   0.00     0.00       1.14               1.06   0.35  1.38
+60.0 s: move gateway-[0-599]              terminals   3.93   0.00     0.00       1.16               1.08   0.26  1.44
+75.5 s: drain gateway-[0-30]              terminals   3.97   0.00     0.00       1.40               1.20   0.43  0.94
+87.5 s: move gateway-40                   terminals   3.93   0.00     0.00       1.18               1.08   0.24  1.44
+88.0 s: failover gateway-40               terminals   3.94   0.00     0.00       1.19               1.06   0.24  1.45
+100.5 s: failover gateway-380 and 3 more  terminals   3.93   0.00     0.00       1.18               1.09   0.23  1.43
+104.6 s: failover gateway-555 and 3 more  terminals   3.93   0.00     0.00       1.18               1.07   0.22  1.46
+112.5 s: move bulk                        terminals   3.91   0.00     0.00       1.19               1.10   0.20  1.43
+120.9 s: failover gateway-250 and 3 more  terminals   3.93   0.00     0.00       1.18               1.09   0.20  1.46
+134.5 s: failover gateway-105 and 3 more  terminals   3.93   0.00     0.00       1.15               1.16   0.22  1.40
+```
