@@ -115,6 +115,10 @@ class Recorder:
             if time.time() > deadline:
                 self.cluster.report_incident(f"not idle and serving after the run: {busy}")
                 return
+            for node in busy:
+                # The controller may have marked a gateway that a fault slowed down, for several minutes.
+                if node["state"] in ("warm", "ejected"):
+                    await self.cluster.run_control("undrain", node["name"])
             await asyncio.sleep(0.5)
 
     async def run_until_idle(self) -> None:
