@@ -859,7 +859,8 @@ and a [collapsed window](heavy-loss-recovery.md#a-busy-connection-that-falls-beh
 - **Run 7 had two terminal machines that could not meet the limits by themselves.** With 64 and 66% steal, their plain UDP round trips took 208 and 273 ms at p50, and 1.8 and 2.7 s at p99. They had 2.2% of the terminals, and were the last two to log on.
   A handoff takes three or more client round trips, so they probably decide its p99. The report does not split durations by the terminal's machine, so that is not proven.
 - **With account state, one slow server delays the logons of every terminal machine.** In run 8 all of them ended within 0.2 s of each other, with idle cores and a p99 of 25 s for a logon; without account state the median machine took 11.8 s.
-  Server 84 then had a plain UDP round trip of 1.8 s at p50, at 53% steal and about one order per second. We did not establish what saturated it, or why the other gateways' logons waited. The account's search and claim are the first suspects.
+  Server 84 then had a plain UDP round trip of 1.8 s at p50, at 53% steal and about one order per second. The likely cause is the registry of accounts: every logon here is its account's first, and needs one of 64 partitions. A partition's owner gets 6,250 claims from 600 gateways, and if it is slow, 1.6% of every machine's logons wait,
+  which fits a p50 of 0.4 s beside that p99. Warm gateways shed only accounts with connections. We did not check whether server 84 owned a partition; run 6 has the same pattern.
 - **The 56 failures of run 8** were on two gateways of that machine, during the logons. The controller ejected them for order delays of 1.7 and 2.3 s. Two resumed, 54 logged on again, and all had exact final offsets.
 - **Single busy accounts still fall far behind:** 0.1% of the orders waited 7 to 17 s through most of the first 85 s of run 7, when two terminal machines were that slow. In run 8 the p99.9 was 0.8 s.
 - **The 12 under-replicated logs of run 7** were not examined. Its destroyed machine stopped up to 7 s late, and the drain's log copies took 65 s.
