@@ -12,8 +12,8 @@ namespace hst::runner {
 class RunFixture : public testing::Test {
  protected:
   // A run is invalid if its terminals wait 100 ms for a core, so it precedes the concurrent tests. Without
-  // CAP_SYS_NICE the priority stays as it is.
-  RunFixture() { ::setpriority(PRIO_PROCESS, 0, /*prio=*/-15); }
+  // CAP_SYS_NICE the priority stays as it is. A much higher priority would starve those tests.
+  RunFixture() { ::setpriority(PRIO_PROCESS, 0, /*prio=*/-5); }
 
   std::string get_path(const std::string& name) const { return directory_.get_path() / name; }
 
