@@ -59,6 +59,7 @@ struct LoadConfig {
   bool ejects_last_gateway = false;  // After the warm-up, as an operator would.
   // From the start of the fault until the first gateway's machine is destroyed. Zero is never.
   Duration kill_delay{};
+  Duration pause_duration{};     // Of the first gateway, at the start of the fault.
   double drained_share = 0;      // Of the gateways.
   Duration drain_delay = 500ms;  // From the start of the fault.
   Duration drain_duration{};     // MovePolicy::duration.
@@ -121,6 +122,19 @@ inline std::map<std::string, LoadConfig> list_load_cases() {
         .kill_delay = 250ms,
         .steady_duration = 250ms,
         .fault_duration = 4s}},
+      // scenarios/large_table.toml with a tenth of the terminals and of the CPU.
+      {"quiet_terminals",
+       {.gateway_count = 1,
+        .admission_count = 2,
+        .terminals_per_gateway = 5000,
+        .terminals_per_host = 20,
+        .orders_per_gateway = 2000,
+        .classes = {{"retail", 1, 1, 0, 0, 200us, 2ms}},
+        .failover_timeout = 10s,
+        .cpu_factor = 10,
+        .cpu_spread = 0,
+        .pause_duration = 100ms,
+        .steady_duration = 2s}},
       {"slow_node", {.slow_cpu_share = 0.1, .ejects_slow_gateways = true, .fault_duration = 10s}},
       {"drain",
        {.gateway_count = 60,

@@ -256,6 +256,7 @@ class LoadRun {
   void start_fault() {
     set_loss(config_.fault_loss);
     if (config_.slow_cpu_share > 0) slow_down_gateway();
+    if (config_.pause_duration > 0s) get_gateways().front()->pause_process(config_.pause_duration);
     if (config_.kill_delay > 0s)
       simulation_.get_scheduler().schedule_after(config_.kill_delay, [this] { kill_gateway(); });
     if (get_drained_gateways().empty()) return;

@@ -89,6 +89,7 @@ void add_options(CLI::App& app, LoadConfig& config, SweepOptions& sweep) {
   app.add_option("--slow-share", config.slow_cpu_share, "Of one gateway's CPU need, from the fault on")
       ->check(CLI::NonNegativeNumber);
   add_duration_option(app, "--kill", config.kill_delay, "Seconds into the fault; 0 destroys no gateway");
+  add_duration_option(app, "--pause", config.pause_duration, "Seconds, of one gateway as the fault starts");
   app.add_option("--drain", config.drained_share, "Share of the gateways")->check(CLI::Range(0.0, 1.0));
   add_duration_option(app, "--drain-delay", config.drain_delay, "Seconds after the start of the fault");
   add_duration_option(app, "--drain-duration", config.drain_duration, "Seconds; 0 is the default pace");
