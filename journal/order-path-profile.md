@@ -88,7 +88,7 @@ At 20,000 orders/s the core is 96% busy, with a p99 of 7 to 40 ms; one run of se
 
 **`large_table`** is a congestion collapse, not a stall. A terminal that sends every 2.5 s costs a cold connection, a late acknowledgement and some keepalives for each order, so 20,000 orders/s nearly fill the core. It also learns of a queue only from its next reply.
 After any backlog of 10 ms, each new order is therefore repeated. In one busy run, each second brought 10,000 new orders, 25,000 to 40,000 repetitions and 10,000 to 20,000 PINGs, and the queue grew for 9 s.
-A saturated round takes up to 10 ms by its quanta. Next steps: report the queue delay when a quiet connection's first packet is queued, and drop a queued repetition before the prefetch of its connection.
+A saturated round takes up to 10 ms by its quanta. Next steps: report the queue delay when a quiet connection's first packet is queued, and drop a queued repetition before the prefetch of its connection. The first is [done](early-queue-report.md).
 
 **Stalls that still grow with the connections:** the scan when a delivery stall ends (`StorePoller::update_stall`), `hst ctl status` with the busiest accounts, the start of a drain or of load shedding, and a trim on a node below a tenth of a core, which took 18 ms on a member.
 Accounts of 100 kB were not measured again.

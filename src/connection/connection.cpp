@@ -6,6 +6,9 @@ namespace {
 // This report still makes a client batch its orders, and extends its failover_timeout to only 0.5 s.
 constexpr Duration kMaxEjectedDelay = 200ms;
 
+// A report costs about two repetitions, which a shorter unreported wait does not cause.
+constexpr Duration kMaxUnreportedDelay = 10ms;
+
 // The peer has received a reply, and has then had no data to send for kLateAckDelay.
 bool is_late_acknowledgement(const PacketHeader& header) {
   return !header.segment && header.acknowledgement && header.acknowledgement->delay >= kLateAckDelay;
@@ -308,6 +311,15 @@ bool Connection::poll_loss_alert() {
          should_report_loss_rate() && stream_.get_copy_count(get_queue_delay()) > 1;
 }
 
+// A quiet peer would learn of the queue only from its reply. Its timeout includes twice the last report.
+void Connection::handle_queued_segment() {
+  if (context_.queue_delay <= 2 * reported_queue_delay_ + kMaxUnreportedDelay || !is_sending() ||
+      !peer_capabilities_.contains(Capability::kQueueDelay))
+    return;
+  request_reply();
+  context_.schedule(handle_);
+}
+
 void Connection::receive_packet(const Packet& packet) {
   const Duration silence = get_request_age();
   keepalive_.record_packet();
@@ -392,8 +404,8 @@ std::optional<Transmit> Connection::send_packet(OutgoingPacket& packet, MutableB
     channel_->get_votes().write_frames(now, stream_, packet.frames);
     attach_frames(packet.frames);
     write_loss_reports(packet.frames);
-    if (const Duration delay = get_queue_delay();
-        delay > 0s && peer_capabilities_.contains(Capability::kQueueDelay))
+    const Duration delay = reported_queue_delay_ = get_queue_delay();
+    if (delay > 0s && peer_capabilities_.contains(Capability::kQueueDelay))
       packet.frames.write_tagged(
           QueueDelayFrame{has_failover_request() ? std::min(delay, kMaxEjectedDelay) : delay});
     if (sends_data) write_stream(packet);

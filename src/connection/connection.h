@@ -29,6 +29,9 @@ class Connection : public HandoffHost {
   // Delivery was stopped, so an earlier Readable may have found nothing to read.
   void restart_delivery();
   void handle_capacity_growth();
+  // A segment waits in the ingress queue. Schedules QUEUE_DELAY if the peer would otherwise keep repeating
+  // it.
+  void handle_queued_segment();
   // A dormant connection sends no keepalive and outlasts the liveness timeout, unless it waits for an answer.
   void set_dormant(bool is_dormant) { keepalive_.set_dormant(is_dormant); }
 
@@ -207,6 +210,7 @@ class Connection : public HandoffHost {
   ReadinessTracker readiness_;
   FailureDetector failure_detector_;
   Duration input_delay_{};
+  Duration reported_queue_delay_{};  // In the last packet.
   TimePoint stream_deadline_ = kNever;
   std::unique_ptr<DatagramQueue> datagrams_;
 };

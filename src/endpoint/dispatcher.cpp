@@ -79,6 +79,8 @@ void Dispatcher::queue_datagram(const SocketAddress& source, ByteView datagram, 
   if (classification.first_flight) report_queued_link(source, datagram);
   if (!ingress_queue_.push({source, datagram}, classification, arrival_time, context_.now))
     shed_datagram(source, datagram);
+  if (classification.traffic_class == TrafficClass::kEstablished && has_segment(datagram))
+    table_.find(classification.route)->handle_queued_segment();
 }
 
 bool Dispatcher::try_handle_at_once(const IngressQueue::Classification& classification,
