@@ -42,6 +42,7 @@ Each file records one decision: the problem, the options with their measurements
 | [drain-overload](drain-overload.md) | Overload during a lossy drain |
 | [drain-pacing](drain-pacing.md) | The pace of a drain |
 | [drain-tail](drain-tail.md) | The slowest handoffs of a lossy drain |
+| [early-queue-report](early-queue-report.md) | Report the queue before the reply |
 | [edge-clients](edge-clients.md) | The edge's clients and their conformance test |
 | [edge-independent-test](edge-independent-test.md) | An independent test of the edge and its clients |
 | [edge-throughput](edge-throughput.md) | The edge's throughput and failures |
@@ -74,6 +75,7 @@ Each file records one decision: the problem, the options with their measurements
 | [host-names](host-names.md) | Host names and multihomed hosts |
 | [idle-memory](idle-memory.md) | Memory of an idle connection |
 | [independent-audit](independent-audit.md) | Independent audit |
+| [independent-check-of-messages](independent-check-of-messages.md) | An independent check of messages, mailboxes and session ends |
 | [independent-check-of-the-redesign](independent-check-of-the-redesign.md) | An independent check of the redesign |
 | [independent-check-of-the-storage](independent-check-of-the-storage.md) | An independent check of the new storage |
 | [index-memory](index-memory.md) | Memory and disk bounds of the delivery log |

@@ -38,9 +38,7 @@ inline constexpr std::size_t kMaxReasonSize = 256;
 inline constexpr std::size_t kMaxNameSize = 64;
 
 template <typename Type>
-concept WireMessage = requires(Type message) {
-  message.get_fields();
-};
+concept WireMessage = requires(Type message) { message.get_fields(); };
 
 // An enumeration can be decoded if get_last_enumerator(Enum) is declared beside it.
 template <typename Type>
