@@ -15,6 +15,7 @@ MISSED_ENTRY_PATTERN = re.compile(
     "until repair copies them|is not sealed|only its group knows|is behind its log"
 )
 DAMAGE_PATTERN = re.compile('message="the log (is damaged|may be incomplete)"|cannot list .*: No such file')
+ABSENT_LOG_PATTERN = re.compile("has no log of")
 LINE_PATTERN = re.compile(
     r'^(\S+) connection=(\w+) epoch=(\d+) begin=(\d+) end=(\d+) account="([^"]*)"(?:.* data=(\w*))?',
     re.MULTILINE,
@@ -110,10 +111,12 @@ class ReplicatedLogReader(LogReader):
     def __init__(self, cluster: Cluster, node: str) -> None:
         super().__init__(cluster, node)
         self.keys: set[str] = set()
+        self.is_starting = True  # A node's first log begins only once it has reached its members.
 
     async def collect_deliveries(self) -> None:
         async with self.lock:
             lines = await self.read_log()
+            self.is_starting = self.is_awaiting_first_log(self.last_stderr)
         for fields in LINE_PATTERN.findall(lines.decode()):
             if (key := " ".join(fields[1:5])) not in self.keys:
                 self.keys.add(key)
@@ -122,6 +125,7 @@ class ReplicatedLogReader(LogReader):
     async def collect_final_deliveries(self) -> None:
         """An owner must get the generations that it has missed, although they have enough copies."""
         deadline = time.time() + REPAIR_TIMEOUT_S
+        self.is_starting = False
         await self.collect_deliveries()
         while is_awaiting_repair(self.last_stderr) and not self.is_damaged:
             if time.time() > deadline:
@@ -129,6 +133,11 @@ class ReplicatedLogReader(LogReader):
             await asyncio.sleep(0.5)
             await self.collect_deliveries()
 
+    def is_awaiting_first_log(self, stderr: str) -> bool:
+        return self.is_starting and has_only_errors(stderr, ABSENT_LOG_PATTERN)
+
     def may_be_incomplete(self, stderr: str) -> bool:
+        if self.is_awaiting_first_log(stderr):
+            return True
         is_write_fault_reported = self.has_write_fault and "cannot write to" in stderr
         return super().may_be_incomplete(stderr) or is_write_fault_reported or is_awaiting_repair(stderr)
