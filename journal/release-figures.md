@@ -236,3 +236,41 @@ Each figure is one run in ms, from before commit `8af4bc4` on an 8-vCPU VM, at t
 | `hst connect` | 113, 136 | 43, 40 | 1.2, 1.5 | 4.2, 18 |
 
 The [journal](command-times.md) has the times of the feed, of repair and catch-up, and of the commands.
+
+## Later comparisons with the peers
+
+These figures precede release 2217f52b. Each commit ran alternately with release e07677a, and † marks an invalid run.
+The VM of `555a671` waited for its host for 2 to 13 CPU-seconds per run, and that of `45343ca` for less than 0.2.
+
+`venue` has 10,000 terminals, 15 gateways and 50,000 orders/s, with a rebalance and a drain of three gateways. Delays are handoff delays in ms. No connection failed in the first four rows.
+
+| Loss | Implementation | p99, all | p99, algorithmic | p99, retail | p50, all | Datagrams per order |
+|---|---|---|---|---|---|---|
+| 30% on all links, from 0.5 s before the drain | `8d5ba8b` | 66.1 (63.2-67.6) | 46.7 (44.0-54.3) | 66.3 (63.2-67.6) | 6.69 (6.32-7.05) | 6.72 |
+| | e07677a | 579 (566-600) | 95.4 (80.2-138) | 583 (570-600) | 7.50 (7.11-12.1) | 6.18 |
+| A steady 1% on client links | `8d5ba8b` | 13.8 (13.4-15.5) | 25.3 (21.0-25.3) | 12.5 (12.5-13.6) | 4.59 (4.46-4.78) | 6.70 |
+| | e07677a | 44.3 (39.6-61.3) | 41.2 (37.2-51.1) | 44.3 (39.6-61.9) | 4.49 (4.36-4.69) | 5.09 |
+| 30%, smaller setup with about 200 samples | `hst_relay` at `8d5ba8b` | 84.9 (52.7-92.8) | 67.5 (40.1-92.3) | 57.7 (54.8-92.8) | 4.36 (4.18-4.42) | |
+| | `quic_x3`, each run | 253, 277†, 407† | 190, 159†, 134† | 315, 277†, 801† | 4.49, 5.67†, 4.39† | |
+
+Eight connections with 2,000 orders/s each move at 30 ms RTT. Bytes are IP bytes per payload byte.
+
+| Case | Implementation | p99, ms | p50, ms | Bytes | CPU per order, us |
+|---|---|---|---|---|---|
+| `handoff_delay`, 7 s | `45343ca` | 6.06 (5.57-7.44) | 3.38 (3.29-3.44) | | |
+| | e07677a | 4.75 (4.69-5.21) | 3.75 (3.67-3.77) | | |
+| | `555a671` | 14.2 (4.95-34.7) | 3.34 (3.29-3.65) | | |
+| | e07677a | 5.18 (4.95-11.4) | 3.88 (3.59-3.93) | | |
+| | `tcp_pipelined` at `555a671` | 16.9 (4.65-19.8) | 2.52 (2.46-2.72) | | |
+| `handoff_delay_loss_1` | `555a671` | 16.1 (9.50-26.6) | 5.73 (5.67-5.80) | 2.16 (2.16-2.17) | 76 (74-76) |
+| | e07677a | 10.2 (9.96-10.8) | 5.83 (5.70-5.93) | 2.02 (2.02-2.02) | 65 (64-68) |
+| `handoff_delay_loss_30` | `555a671` | 22.0 (20.7-25.0) | 11.1 (10.9-11.5) | 4.44 (4.43-4.44) | 83 (81-83) |
+| | e07677a | 20.3 (19.0-24.3) | 11.2 (10.9-11.5) | 4.14 (4.13-4.14) | 73 (73-74) |
+
+| Case | `555a671` | e07677a | `45343ca` | e07677a |
+|---|---|---|---|---|
+| `bulk`, 3 s: Gbit/s | 7.54 (6.81-9.66) | 10.5 (10.4-10.9) | 8.86 (8.52-9.27) | 9.66 (9.05-10.7) |
+| `handoff_rate`, per second of one core | 22,900 (22,500-24,400) | 25,600 (25,300-28,200) | 24,400 (24,000-24,400) | 24,700 (22,100-26,600) |
+| `logon_rate`, 5,000 logons, per second of one core | 1,980 (1,830-2,120) | 2,350 (2,110-2,420) | 1,930 (1,690-2,110) | 2,280 (2,160-2,460) |
+
+A sample of a handoff is the worst of several hundred orders, so p99 also contains every stall of the machine. On a clean network, a well-designed TCP client has a lower median delay than HST.
